@@ -16,6 +16,10 @@ The tests are `old_disk_that_the_write_counter_reveals_waits_despite_a_declared_
 **Open.** The evidence appears with the second counter after the copy, so within two minutes of store access. One counter could be that of a write which the power loss
 interrupted, so the two runs stay alike for a younger copy. A copy from 0.4.0 has no sequence id.
 
+**Why a window remains.** Take one run in which A loses power when its disk holds D, and one in which D is copied, A and B acknowledge a record that C misses, and A boots on the copy.
+Unless A or B has written to the store or to C between the copy and the power loss, everything but B's disk is equal. The declaration must resume the first run, so it resumes the second.
+A more frequent counter only shortens that time. Closing it needs a third write before each acknowledgement, which would stop commits beside a dead node during a store outage.
+
 **Fix of the silence.** A removed node that starts compares its disk with a quorum of each timeline. It has proof of a loss if their log lacks or has replaced a commit that
 it has stored as confirmed, or if they know no opening as late as the one that it follows. It then raises `log_lost` on those replicas, and names the timelines in its error.
 

@@ -10,5 +10,8 @@
   Beside `log_lost`, the nodes report `upload_late` for the segments that they lack.
 - **Test.** `loss_of_every_disk_stops_only_the_timelines_with_stored_segments`.
 - **Known issue.** `known_issue_loss_of_every_disk_restarts_a_timeline_without_a_stored_segment` shows the remainder end to end: after 100 committed bytes
-  and the loss, all replicas become verified without an alarm, and an append commits at LSN 0. No fix was attempted. Without any object, such a timeline
-  equals one that was never written. A search of tail objects would cover those that were offloaded.
+  and the loss, all replicas become verified without an alarm, and an append commits at LSN 0. Without any object, a page server or a broker, such a timeline
+  equals one that was never written, so any rule stops both or restarts both.
+- **Attempt.** A damaged disk verified an empty log only after a verified peer's answer. In a simulation, the written timeline then stopped, and so did one that was
+  never written, with no alarm, and `timeline repair` resumed neither. An alarm needs to know that every peer is damaged and not merely rebooted, which a state does not say,
+  and an operator would have to repair each empty timeline. It was undone. That protocol change and a search of tail objects were not tried.

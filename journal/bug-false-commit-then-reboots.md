@@ -13,4 +13,9 @@ The disks and messages are equal. Continuing in the first run means losing ackno
 be undone, and a loss cannot. Telling them apart would need acknowledgements that the replicas sign and every client forwards. The replicas' acknowledgements to
 each other do not help: in the second run C was disconnected and has none. Signatures would not either while writers of 0.4.0, which forward none, are correct writers.
 
+**Attempt.** A replica's answer to a reconciliation left out a claim beyond its log. The first run then continued. In a simulation of the second, the replicas became verified
+without the acknowledged bytes and without an alarm, which the unchanged code raises. It was undone.
+
+`status` is critical with `log_lost`, whose remedy names the false commit and `timeline repair`.
+
 **Test.** `known_issue_false_commit_during_two_reboots_raises_an_alarm`.

@@ -22,11 +22,12 @@ running node a segment whose last append was uncompared at the crash.
 no later byte. With 4,000 timelines of one append a second, in one run each of a debug build on a loaded machine, `small/power-loss` caught up in 1.6 s instead of 1.3, with a worst
 stall of 0.6 s instead of 0.2, and `small/rack-bounce` in 1.2 s instead of 0.9. The reference fleet was not measured.
 
-**Remainder.** [A restored disk can copy the second content](bug-rebuild-commits-minority-content.md), if only its predecessor had committed the first.
+**Remainder.** [An empty or restored disk can copy the second content](bug-rebuild-commits-minority-content.md), if only its predecessor had committed the first.
 
-**Three contents** stay open, with no attempt in code. A designated replica could copy a peer's content, but its checksums may be in flight, and it would have to prove that no peer,
-nor one that joins later, matches them. A wrong proof serves two contents, where today the timeline stops with an alarm.
+**Three contents** stay open. In an attempt, the last member copied the first one's bytes once both peers differed from it. That ended the stop, but a checksum covers a range, and a peer
+may already have committed a part of it with the old content. With contents that differ in overlapping parts, 17 of 120 seeds failed, 16 of them on a stream that contradicted a committed byte.
+It was undone. A rule for single bytes would need both peers' bytes at once, and was not tried.
 
 **Tests.** `replica_replaces_a_content_that_no_quorum_has`, `two_contents_beside_a_dead_replica_wait_for_it_with_an_alarm`, `uncompared_bytes_are_compared_after_a_restart`,
-`second_content_is_not_served_after_a_crash_directly_behind_its_append`, `known_issue_second_content_is_served_after_a_restore_of_the_only_committed_copy`,
+`second_content_is_not_served_after_a_crash_directly_behind_its_append`, `known_issue_second_content_is_served_after_a_disk_loss_beside_a_holder_in_an_older_term`,
 `known_issue_three_contents_stop_delivery_until_a_disk_is_replaced`.

@@ -20,8 +20,17 @@ with `segment_mismatch`, until a peer has committed one content or `timeline rep
 
 **Its cost.** One more fetch for a rebuild that meets a silent writer's tail. After a faulty writer, a rebuild or move can need an operator, and so does the disk's replacement that ends three contents.
 
-**Remainder.** An old copy that passes for a reboot does not wait: otherwise a faulty writer and a plain reboot would stop delivery. Nor does a rebuild wait for a holder
-that is in an older term, is excluded, or stops after its first answer, because that would stop correct writers' timelines.
+**Third fix.** An old copy that passed for a reboot did not wait, and a rebuild gave up on a holder that stopped after its first answer. A rebooted replica now applies the same rule to the bytes
+that it has fetched since its start. Its own bytes are also those of a disk that it has replaced, so a faulty writer and a plain reboot still stop nothing. A holder that stops before the
+comparison is awaited, if its answer was needed.
+
+**Its cost.** A reboot that copies an uncommitted tail fetches once more. It needs `timeline repair` if that tail has two contents. A restart during a reconciliation treats all uncommitted bytes as fetched.
+
+**Remainder.** A rebuild does not compare with a holder that is in an older term, or that is excluded. In an attempt, it waited until a holder of uncommitted bytes followed its term.
+That stopped the wrong answer. But with one content and a cut between the two peers, the rebuild and all commits then stopped too, so it was undone. A comparison across terms was not tried:
+a pruned history does not show which of the older bytes a term has kept.
+Waiting for an excluded holder would undo the promise that a disk is rebuilt beside an absent node: the survivor's state is the same after a correct writer.
 
 **Tests.** `rebuilt_replica_replaces_a_copied_content_by_the_committed_one`, `second_content_is_not_served_after_the_loss_of_the_only_committed_copy`,
-`known_issue_second_content_is_served_after_a_restore_of_the_only_committed_copy`.
+`rebooted_replica_completes_a_quorum_with_the_content_on_its_own_disk`, `rebuild_waits_for_a_holder_that_stops_between_its_answer_and_the_comparison`,
+`known_issue_second_content_is_served_after_a_disk_loss_beside_a_holder_in_an_older_term`.

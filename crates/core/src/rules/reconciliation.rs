@@ -193,6 +193,15 @@ impl Reconciliation {
         self.get_answer(peer).is_some()
     }
 
+    /// Returns whether the other peers' answers would not suffice without that of `peer`.
+    pub fn is_answer_required(&self, peer: NodeId) -> bool {
+        let mut others = self.clone();
+        if let Some(index) = self.membership.find_index(peer) {
+            others.answers[index] = None;
+        }
+        !others.has_enough_answers()
+    }
+
     /// Returns whether a verified peer has answered.
     pub fn has_verified_answer(&self) -> bool {
         (self.answers.iter().flatten()).any(|answer| answer.is_verified)
@@ -251,9 +260,8 @@ impl Reconciliation {
     /// replaced disk may have formed a quorum. The bytes of another term may differ in any case.
     pub fn find_shared_lsn(&self, acceptor: &Acceptor, peer: NodeId) -> Option<Lsn> {
         let position = self.get_answer(peer)?.position;
-        (self.cause != UnverifiedCause::Rebooted
-            && position.last_log_term == acceptor.history.get_term())
-        .then(|| position.end_lsn.min(acceptor.end_lsn))
+        (position.last_log_term == acceptor.history.get_term())
+            .then(|| position.end_lsn.min(acceptor.end_lsn))
     }
 
     fn get_answer(&self, peer: NodeId) -> Option<Answer> {

@@ -416,9 +416,10 @@ fn rebuilt_replica_replaces_a_copied_content_by_the_committed_one() {
 
 #[test]
 fn second_content_is_not_served_after_the_loss_of_the_only_committed_copy() {
-    for seed in 0..20 {
+    for seed in 0..40 {
         println!("seed {seed}");
-        let mut simulation = rebuild_from_misled_replica(seed, false, DiskLoss::Wipe);
+        let loss = [DiskLoss::Wipe, DiskLoss::Restore][seed as usize / 20];
+        let mut simulation = rebuild_from_misled_replica(seed, false, loss);
         for _ in 0..2 {
             let alarm_count = simulation.get_count("event.AlarmRaised");
             simulation.run_seconds(30);
@@ -436,12 +437,79 @@ fn second_content_is_not_served_after_the_loss_of_the_only_committed_copy() {
 }
 
 #[test]
-fn known_issue_second_content_is_served_after_a_restore_of_the_only_committed_copy() {
-    let mut simulation = rebuild_from_misled_replica(0, false, DiskLoss::Restore);
+fn rebuild_waits_for_a_holder_that_stops_between_its_answer_and_the_comparison() {
+    let third = MEMBERS[2];
+    for delay_millis in (0..1500).step_by(100) {
+        println!("delay_millis {delay_millis}");
+        let mut simulation = rebuild_from_misled_replica(0, false, DiskLoss::Wipe);
+        simulation.add_fault(Fault::Delay(third, Duration::from_millis(100)));
+        simulation.run_for(Duration::from_millis(delay_millis));
+        simulation.add_fault(Fault::Pause(third));
+        simulation.run_seconds(20);
+        simulation.remove_fault(Fault::Pause(third));
+        simulation.run_seconds(10);
+        assert_eq!(get_commit_lsns(&simulation), [100; 3]);
+        simulation.repair_timeline(TIMELINE, Lsn(108));
+        simulation.wait_until(30, |it| get_commit_lsns(it) == [108; 3]);
+    }
+}
+
+#[test]
+fn known_issue_second_content_is_served_after_a_disk_loss_beside_a_holder_in_an_older_term() {
+    let [misled, replaced, third] = MEMBERS;
+    let mut simulation = start_faulty_term(0, Candidacy::Open);
+    simulation.expect_alarm(Alarm::SegmentMismatch);
+    for node in PAGE_SERVERS.into_iter().chain([WRITER]) {
+        simulation.stop_node(node, Shutdown::Crash);
+    }
+    cut_from_peers(&mut simulation, misled);
+    let (from, to) = (replaced, third);
+    simulation.add_fault(Fault::Cut { from, to });
+    send_two_contents(&mut simulation, misled);
+    simulation.wait_until(1, |it| get_commit_lsns(it) == [100, 108, 100]);
+    assert!(simulation.has_committed_content(replaced, TIMELINE));
+    simulation.expect_false_commits(true);
+    simulation.expect_replaced_commits(true);
+    simulation.stop_node(third, Shutdown::Crash);
+    let opened_count = simulation.get_count("writer.Opened");
+    simulation.start_node(WRITER);
+    simulation.open_timeline(WRITER, TIMELINE);
+    simulation.wait_until(5, |it| it.get_count("writer.Opened") > opened_count);
+    simulation.stop_node(WRITER, Shutdown::Crash);
+    assert!(simulation.lose_disk(replaced, DiskLoss::Wipe));
+    reconnect_to_peers(&mut simulation, replaced);
+    simulation.start_node(replaced);
+    simulation.wait_until(5, |it| {
+        it.get_disk_range(replaced, TIMELINE).end == Lsn(108)
+    });
+    simulation.start_node(third);
+    simulation.run_seconds(20);
     assert!(
-        read_committed_contents(&mut simulation) == [[8; 8]; 3],
-        "known issue no longer shows: a second content replaces one that a restored disk has served; remove it from the README and invert this test"
+        read_bytes(&mut simulation, replaced, 100) == [8; 8],
+        "known issue no longer shows: a second content replaces one that a lost disk has served; remove it from the README and invert this test"
     );
+}
+
+#[test]
+fn rebooted_replica_completes_a_quorum_with_the_content_on_its_own_disk() {
+    for seed in 0..10 {
+        println!("seed {seed}");
+        let (mut simulation, rebooted) = (start_faulty_term(seed, Candidacy::Open), MEMBERS[1]);
+        simulation.expect_alarm(Alarm::SegmentMismatch);
+        for node in PAGE_SERVERS.into_iter().chain([WRITER]) {
+            simulation.stop_node(node, Shutdown::Crash);
+        }
+        cut_from_peers(&mut simulation, rebooted);
+        send_two_contents(&mut simulation, MEMBERS[0]);
+        simulation.wait_until(1, |it| {
+            it.get_disk_range(rebooted, TIMELINE).end == Lsn(108)
+        });
+        simulation.stop_node(rebooted, Shutdown::PowerLoss);
+        reconnect_to_peers(&mut simulation, rebooted);
+        simulation.start_node(rebooted);
+        simulation.run_seconds(5);
+        assert_eq!(read_committed_contents(&mut simulation), [[7; 8]; 3]);
+    }
 }
 
 #[test]
@@ -544,37 +612,54 @@ fn writer_forwards_acknowledgements_between_replicas_without_a_link() {
 }
 
 #[test]
-fn known_issue_delivery_without_a_link_waits_for_a_slow_third_replica() {
-    let mut simulation = start_scenario(0);
-    simulation.commit_bytes(100);
-    simulation.run_seconds(2);
-    simulation.add_fault(Fault::Delay(MEMBERS[2], Duration::from_secs(2)));
-    for (from, to) in [(MEMBERS[0], MEMBERS[1]), (MEMBERS[1], MEMBERS[0])] {
-        simulation.add_fault(Fault::Cut { from, to });
+fn acknowledgements_are_forwarded_beside_a_slow_third_replica() {
+    for seed in 0..5 {
+        println!("seed {seed}");
+        let mut simulation = start_scenario(seed);
+        simulation.commit_bytes(100);
+        simulation.run_seconds(2);
+        simulation.add_fault(Fault::Delay(MEMBERS[2], Duration::from_secs(2)));
+        for (from, to) in [(MEMBERS[0], MEMBERS[1]), (MEMBERS[1], MEMBERS[0])] {
+            simulation.add_fault(Fault::Cut { from, to });
+        }
+        simulation.run_seconds(20);
+        for _ in 0..5 {
+            let end_lsn = simulation.commit_bytes(100);
+            let is_committed = |it: &Simulation| get_commit_lsns(it)[..2] == [end_lsn.0; 2];
+            assert!(simulation.run_until(Duration::from_millis(1500), is_committed));
+        }
+        simulation.check_recovery();
     }
-    simulation.run_seconds(20);
-    let end_lsn = simulation.commit_bytes(100);
-    let is_committed = |it: &Simulation| get_commit_lsns(it)[..2] == [end_lsn.0; 2];
-    let shows = !simulation.run_until(Duration::from_millis(1500), is_committed);
-    simulation.wait_until(10, is_committed);
-    simulation.check_recovery();
-    assert!(
-        shows,
-        "known issue no longer shows: two replicas without a link wait for a slow third one; remove it from the README and invert this test"
-    );
 }
 
 #[test]
-fn known_issue_delivery_needs_a_link_between_two_replicas_after_a_restart() {
+fn replicas_without_a_link_deliver_after_restarts() {
+    for seed in 0..10 {
+        let mut simulation = start_without_peer_link(seed);
+        for node in [MEMBERS[0], MEMBERS[1], MEMBERS[0]] {
+            simulation.restart_node(node, Shutdown::Crash);
+            let end_lsn = simulation.commit_bytes(100);
+            simulation.wait_until(10, |it| it.get_applied_lsn(TIMELINE) == Some(end_lsn));
+        }
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn known_issue_replicas_without_a_link_commit_nothing_unless_a_client_forwards() {
     let mut simulation = start_without_peer_link(0);
-    simulation.restart_node(MEMBERS[0], Shutdown::Crash);
+    for node in PAGE_SERVERS {
+        simulation.stop_node(node, Shutdown::Crash);
+    }
     simulation.commit_bytes(100);
+    simulation.run_for(Duration::from_millis(200));
+    simulation.stop_node(WRITER, Shutdown::Crash);
     simulation.run_seconds(20);
-    let shows = simulation.get_applied_lsn(TIMELINE) == Some(Lsn(100));
+    let shows = get_commit_lsns(&simulation)[..2] == [100; 2];
     simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: after a restart, two replicas without a link deliver no commit; remove it from the README and invert this test"
+        "known issue no longer shows: two replicas without a link or a client serve no new commit; remove it from the README and invert this test"
     );
 }
 

@@ -9,7 +9,7 @@ use crate::log_node::{Event, SessionId};
 use crate::protocol::{
     Alarm, Fetch, Fetched, MAX_CHUNK_BYTES, Refusal, Refused, ReplicaState, RequestTag,
 };
-use crate::rules::{Reconciliation, UnverifiedCause};
+use crate::rules::Reconciliation;
 use crate::{Lsn, NodeId, Term};
 
 /// Requested beyond the known lag, because the donor has advanced since.
@@ -345,11 +345,18 @@ impl Replica {
         if reconciliation.is_complete(&self.acceptor) && !self.has_tail(context, TailState::Suspect)
         {
             // The lost disk may have served either content, and this copy would complete a quorum.
-            if reconciliation.cause != UnverifiedCause::Rebooted
-                && self.has_diverged_peer()
+            if self.has_diverged_copy()
                 && (self.catch_up.as_ref()).is_some_and(|it| !it.is_divergence_accepted)
             {
                 return self.raise_alarm(context, Alarm::SegmentMismatch);
+            }
+            // A peer that stops before the comparison is awaited like one that stops before its answer.
+            if self.spec.membership.iter_peers(context.node).any(|peer| {
+                !context.is_peer_alive(peer)
+                    && self.has_uncompared_copy(peer)
+                    && reconciliation.is_answer_required(peer)
+            }) {
+                return;
             }
             // A donor's uncommitted bytes may differ from those that another peer has committed.
             let matched_lsn = self.quorum.matched_lsn;
@@ -369,7 +376,7 @@ impl Replica {
             if let Some(promise) = promise {
                 self.acceptor.raise_promises(promise.term, promise);
             }
-            self.reconciliation = None;
+            (self.reconciliation, self.quorum.copied_lsn) = (None, None);
             self.request_review();
             self.clear_alarm(Alarm::LogLost);
             let writer = (self.catch_up.as_mut()).and_then(|state| state.refused_writer.take());

@@ -12,6 +12,7 @@ use crate::log_node::SessionId;
 use crate::log_node::context::Context;
 use crate::log_node::read_queue::{PendingRead, ReadPurpose};
 use crate::protocol::{Alarm, RangeChecksum, ReplicaState};
+use crate::rules::UnverifiedCause;
 use crate::{Lsn, NodeId, Term};
 
 /// Further checksums of one peer are merged, so a lagging replica commits in larger steps.
@@ -329,7 +330,25 @@ impl Replica {
     pub(super) fn has_uncompared_copy(&self, peer: NodeId) -> bool {
         let lsn =
             (self.reconciliation.as_ref()).and_then(|it| it.find_shared_lsn(&self.acceptor, peer));
-        lsn > Some(self.get_peer_matched_lsn(peer))
+        (self.find_doubtful_lsn())
+            .is_some_and(|start_lsn| lsn > Some(start_lsn.max(self.get_peer_matched_lsn(peer))))
+    }
+
+    /// Returns whether a peer has another content for bytes that a lost disk may have held.
+    pub(super) fn has_diverged_copy(&self) -> bool {
+        self.find_doubtful_lsn().is_some_and(|start_lsn| {
+            let lsn = start_lsn.max(self.quorum.matched_lsn);
+            (self.quorum.members.iter()).any(|it| it.content.diverged_lsn > lsn)
+        })
+    }
+
+    /// Returns from where the unverified log may differ from that of a lost disk. An old copy that
+    /// passes for a reboot shares its own bytes with that disk, but not those that it has fetched.
+    fn find_doubtful_lsn(&self) -> Option<Lsn> {
+        match self.reconciliation.as_ref()?.cause {
+            UnverifiedCause::Rebooted => self.quorum.copied_lsn,
+            _ => Some(Lsn(0)),
+        }
     }
 
     fn is_quorum_with_any_peer(&self) -> bool {
@@ -369,6 +388,10 @@ impl Replica {
         }
         // Bytes that the disk budget refuses count as a miss, and are fetched again.
         self.extend_log(context, lsn, data.clone()).ok();
+        if end_lsn < self.acceptor.end_lsn && !self.is_verified() {
+            let copied_lsn = self.quorum.copied_lsn.get_or_insert(end_lsn);
+            *copied_lsn = end_lsn.min(*copied_lsn);
+        }
         let content = &mut (self.quorum.get_member_mut(&self.spec.membership, donor)).content;
         if !overlap.is_empty() {
             // Each part of a range can have another quorum, so an equal prefix must count.

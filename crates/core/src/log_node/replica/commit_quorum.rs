@@ -52,6 +52,8 @@ pub(super) struct CommitQuorum {
     pub(super) proven_lsn: Lsn,
     /// A quorum has this replica's content below this LSN.
     pub(super) matched_lsn: Lsn,
+    /// The lowest byte that the unverified replica may have copied from a peer.
+    pub(super) copied_lsn: Option<Lsn>,
     /// Whether the timeline is in [`Context::position_saves`].
     is_save_scheduled: bool,
     /// At most the stored `matched_lsn`.

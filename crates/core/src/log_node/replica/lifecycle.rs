@@ -92,7 +92,7 @@ impl Replica {
         context.replica_count += 1;
         context.exclusion.count_shared_timeline(&spec.membership, 1);
 
-        let replica = Self {
+        let mut replica = Self {
             spec,
             consumer_node: None,
             reconciliation: metadata
@@ -127,6 +127,8 @@ impl Replica {
             streams: Streams::new(context.now, metadata.stream_claim),
             uploader: Uploader::new(context, metadata.uploaded_lsn, metadata.lease),
         };
+        // The disk does not record which bytes an interrupted reconciliation has copied.
+        replica.quorum.copied_lsn = metadata.unverified_cause.map(|_| Lsn(0));
         replica.connect_peers(context);
         replica.register_timeline(context);
         replica
