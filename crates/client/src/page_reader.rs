@@ -280,7 +280,9 @@ impl PageReader {
                 let mut client = client.clone();
                 async move { client.get_page(request).await.map(Response::into_inner) }
             });
-            let status = match timeout_at(read.deadline + RESPONSE_MARGIN, response).await {
+            let result = timeout_at(read.deadline + RESPONSE_MARGIN, response).await;
+            let is_answered = result.is_ok();
+            let status = match result {
                 Ok(Ok(page)) => return Ok(page),
                 Ok(Err(status)) if is_permanent(&status) => {
                     return Err(PageReadError::Refused { node, status });
@@ -289,9 +291,10 @@ impl PageReader {
                 Err(_) => Status::unavailable("no response"),
             };
             read.has_failure.send_replace(true);
-            if status.code() == Code::Unavailable {
-                // A new connection does not inherit the retransmission backoff of a cut one.
-                self.channels.lock().remove(route);
+            // Only a transport error has a source. The server's own status shows a working connection.
+            let is_disconnected = !is_answered || std::error::Error::source(&status).is_some();
+            if status.code() == Code::Unavailable && is_disconnected {
+                self.remove_channels(route, &channel);
             }
             if is_owner {
                 (self.request_refresh)();
@@ -332,6 +335,15 @@ impl PageReader {
             .or_default()
             .push(channel.clone());
         Ok(channel)
+    }
+
+    /// Removes the pool of `failed_channel`, unless it is replaced already. A new connection does not
+    /// inherit the retransmission backoff of a cut one.
+    fn remove_channels(&self, route: &Route, failed_channel: &Arc<Channel>) {
+        let mut channels = self.channels.lock();
+        if (channels.get(route).into_iter().flatten()).any(|it| Arc::ptr_eq(it, failed_channel)) {
+            channels.remove(route);
+        }
     }
 
     /// Asks one server's cache, and lets it fetch the page unless another server is doing so.
@@ -423,6 +435,24 @@ mod tests {
         };
         let _channels = Vec::from_iter((0..20_000).map(|_| reader.get_channel(&route).unwrap()));
         assert_eq!(reader.channels.lock()[&route].len(), 3);
+    }
+
+    #[tokio::test]
+    async fn late_failure_keeps_the_replacement_of_its_channel() {
+        let (reader, address) = (create_reader(), "127.0.0.1:1".to_owned());
+        let route = Route {
+            node: NodeId(1),
+            address,
+        };
+        let failed_channel = reader.get_channel(&route).unwrap();
+        reader.remove_channels(&route, &failed_channel);
+        let replacement = reader.get_channel(&route).unwrap();
+        assert!(!Arc::ptr_eq(&replacement, &failed_channel));
+        reader.remove_channels(&route, &failed_channel);
+        assert!(Arc::ptr_eq(
+            &replacement,
+            &reader.get_channel(&route).unwrap()
+        ));
     }
 
     /// Reads a page that neither of two servers has cached, and returns how many of them fetch it.

@@ -1,7 +1,9 @@
 //! Checkpoints and merges on a store that is slow, fails some requests, or loses an object.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use walbroker_core::Lsn;
 use walbroker_core::page::{PAGE_SIZE, Record};
 use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
@@ -160,4 +162,34 @@ async fn server_that_cannot_claim_does_not_take_its_shards_back_at_once() {
         updates.wait_for(|catalog| catalog.iter_owned_shards(FIRST_SERVER_ID).count() > 0);
     let has_returned = (tokio::time::timeout(Duration::from_secs(15), reversal).await).is_ok();
     assert!(!has_returned);
+}
+
+#[tokio::test]
+async fn reads_that_fail_in_the_store_keep_their_connection() {
+    let mut fixture = Fixture::start(|settings| {
+        (settings.page_server_arguments).push("--cache-size=2MiB".to_owned());
+    })
+    .await;
+    append_pages(&fixture, 1024, PAGE_SIZE).await;
+    fixture.wait_until_trimmed().await;
+    add_run_fault(&fixture, FaultRule::new(StoreFault::Refusal)).await;
+    // The table also has the connections that were closed in the last minute.
+    let port = format!(":{:04X}", fixture.get_first_server().address.port());
+    let list_connections = || -> BTreeSet<_> {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        (table
+            .lines()
+            .map(|line| Vec::from_iter(line.split_whitespace())))
+        .filter(|fields| fields[2].ends_with(&port))
+        .map(|fields| fields[1].to_owned())
+        .collect()
+    };
+    let earlier_connections = list_connections();
+    let timeline = fixture.timelines[0].spec.id;
+    let read_page =
+        |page| (fixture.reader).get_page(timeline, page, Lsn(0), Duration::from_secs(10));
+    let results = join_all((0..1024).step_by(32).map(read_page)).await;
+    assert!(results.iter().any(Result::is_err), "every page is cached");
+    let count = list_connections().difference(&earlier_connections).count();
+    assert!(count < 10, "the reader opened {count} connections");
 }
