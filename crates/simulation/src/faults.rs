@@ -22,6 +22,11 @@ pub enum Fault {
         from: NodeId,
         to: NodeId,
     },
+    /// Like [`Self::Cut`], for both directions of the connections that `client` opens to `server`.
+    Firewall {
+        client: NodeId,
+        server: NodeId,
+    },
     /// Like [`Self::Cut`], for all packets between the node and others.
     Isolation(NodeId),
     /// The node's packets arrive this much later. On a broker, this makes every view stale.

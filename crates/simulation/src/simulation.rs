@@ -157,10 +157,13 @@ impl Simulation {
                     world.get_socket_node(socket.get_peer()),
                     world.get_socket_node(*socket),
                 );
-                world
-                    .faults
-                    .iter()
-                    .any(|fault| fault.blocks_packet(from, to))
+                let (client, server) = if socket.is_server() {
+                    (from, to)
+                } else {
+                    (to, from)
+                };
+                world.has_fault(Fault::Firewall { client, server })
+                    || (world.faults.iter()).any(|fault| fault.blocks_packet(from, to))
             }
             Event::Store(..) => false,
         }

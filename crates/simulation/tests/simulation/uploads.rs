@@ -23,6 +23,41 @@ fn lease_leaves_a_live_holder_that_cannot_upload() {
 }
 
 #[test]
+fn uploads_continue_beside_a_dead_replica_if_only_one_of_two_can_connect() {
+    for (client, server) in [(MEMBERS[0], MEMBERS[1]), (MEMBERS[1], MEMBERS[0])] {
+        let mut simulation = start_scenario(0);
+        simulation.commit_bytes(100);
+        simulation.run_seconds(2);
+        simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+        simulation.add_fault(Fault::Firewall { client, server });
+        for count in 1..=6 {
+            simulation.run_seconds(4);
+            simulation.commit_bytes(SEGMENT_BYTES);
+            simulation.wait_for_upload(Lsn(count * SEGMENT_BYTES));
+        }
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn known_issue_uploads_need_a_link_between_two_replicas() {
+    let mut simulation = start_scenario(0);
+    simulation.commit_bytes(100);
+    simulation.run_seconds(2);
+    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+    let (from, to) = (MEMBERS[0], MEMBERS[1]);
+    simulation.add_fault(Fault::Cut { from, to });
+    simulation.commit_bytes(SEGMENT_BYTES);
+    simulation.run_seconds(40);
+    let shows = simulation.get_stored_lsn(TIMELINE) == Lsn(0);
+    simulation.check_recovery();
+    assert!(
+        shows,
+        "known issue no longer shows: two replicas without a link upload a segment; remove it from the README and invert this test"
+    );
+}
+
+#[test]
 fn lease_stays_through_an_idle_outage_and_a_store_outage() {
     let mut simulation = start_scenario(0);
     simulation.stop_node(MEMBERS[0], Shutdown::Crash);

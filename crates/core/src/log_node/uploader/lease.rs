@@ -289,6 +289,14 @@ impl Uploader {
         if self.classify_holder(context, replica, Duration::ZERO) == HolderStatus::Healthy {
             return false;
         }
+        // A probe withdraws this replica's own grant, which the holder may need for its quorum.
+        let is_responsive = |node| {
+            node == context.node
+                || context.peers.get_silence(now, node) < context.settings.lease_duration
+        };
+        if !replica.spec.membership.has_quorum(is_responsive) {
+            return false;
+        }
         let delay = self.compute_candidate_delay(context, replica);
         match self.classify_holder(context, replica, delay) {
             HolderStatus::Healthy => false,
