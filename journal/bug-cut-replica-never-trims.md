@@ -8,9 +8,12 @@
 
 **Fix.** It also applies to a peer's report through the broker, in the replica's own term.
 
-**Cost.** Such a replica commits only up to its peers' trim point. It does not offload its incomplete segment, and without a broker it still trims nothing.
+**Cost.** Such a replica commits only up to its peers' trim point. It does not offload its incomplete segment.
 
-**Without a broker** that is no regression. Version 0.4.0 too learns `uploaded_lsn` only from a peer or a broker: in one run without either, its cut node
-still reported `upload_late` 33 s after its peers' upload. A fix needs another path for that position and the checkpoint's, such as the writer, and was not built.
+**Without a broker** it still trimmed nothing, like version 0.4.0, which learns `uploaded_lsn` only from a peer or a broker. While no peer is reachable and a complete
+segment cannot be trimmed, the replica now asks its peers for their reports through its writer and its consumer. The messages are signed like forwarded
+acknowledgements, and the answer is merged like a broker's report. This costs up to four requests in each maintenance round of such a timeline.
 
-**Tests.** `replica_without_a_link_to_any_peer_trims_what_they_have_trimmed`, `known_issue_replica_without_a_peer_or_a_broker_trims_nothing`.
+**Limit.** Clients and peers of 0.4.0 take no part. An idle replica stops asking once it knows of every upload, and learns of a later checkpoint after its next append.
+
+**Tests.** `replica_without_a_link_to_any_peer_trims_what_they_have_trimmed`, `replica_without_a_peer_or_a_broker_trims_by_forwarded_reports`.

@@ -7,6 +7,9 @@ It returned during a store outage, and a peer died. An append of 12 MiB to anoth
 
 **Cause.** `detach_for_adoption` copies every unconfirmed segment that fits, because it may be the last copy. Only a comparison with the store, by this node or a peer, frees it.
 
+**Narrowed.** A node that reaches the store now [trims by forwarded reports](bug-cut-replica-never-trims.md) during the partition, if a client of 0.5.0 is connected.
+The test therefore also fails its store.
+
 **The status** is fixed. The health check tried an append of 64 KiB, but a larger append has a lower limit, so a writer could be blocked while that one passed.
 This affected every full disk. The check now uses the size of the timeline's last refused append, for 15 s. `timeline status` also names a needed replica
 that is behind its peers' trim point while the store fails.

@@ -673,19 +673,15 @@ fn replica_without_a_link_to_any_peer_trims_what_they_have_trimmed() {
 }
 
 #[test]
-fn known_issue_replica_without_a_peer_or_a_broker_trims_nothing() {
+fn replica_without_a_peer_or_a_broker_trims_by_forwarded_reports() {
     let (mut simulation, node) = (start_scenario(0), MEMBERS[2]);
     cut_from_peers(&mut simulation, node);
     let (from, to) = (BROKER, node);
     simulation.add_fault(Fault::Cut { from, to });
     let end_lsn = simulation.commit_bytes(3 * SEGMENT_BYTES);
     simulation.run_seconds(40);
-    let shows = simulation.get_disk_range(node, TIMELINE) == (Lsn(0)..end_lsn);
+    assert_eq!(simulation.get_disk_range(node, TIMELINE), end_lsn..end_lsn);
     simulation.check_recovery();
-    assert!(
-        shows,
-        "known issue no longer shows: a replica without a peer or a broker retains its log; remove it from the README and invert this test"
-    );
 }
 
 /// Simulated peer links have no bandwidth limit, so this counts the bytes that saturate a slow one.

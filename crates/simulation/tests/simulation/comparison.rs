@@ -398,7 +398,9 @@ fn known_issue_detached_segments_fill_the_disk_budget_during_a_store_outage() {
             (LOG_NODES.into_iter().chain(BROKERS).chain(PAGE_SERVERS))
                 .filter(|&node| is_partitioned && node != ABSENT_NODE)
                 .flat_map(|node| [(node, ABSENT_NODE), (ABSENT_NODE, node)])
-                .map(|(from, to)| Fault::Cut { from, to }),
+                .map(|(from, to)| Fault::Cut { from, to })
+                // With a store, it would trim by the reports that its writer forwards.
+                .chain(is_partitioned.then_some(Fault::Store(ABSENT_NODE, StoreFault::Refusal))),
         );
         cuts.iter().for_each(|&cut| simulation.add_fault(cut));
         append_segments(&mut simulation, WRITER, 2);

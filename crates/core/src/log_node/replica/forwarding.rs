@@ -13,6 +13,7 @@ use crate::log_node::SessionId;
 use crate::log_node::context::Context;
 use crate::log_node::disk_queue::Output;
 use crate::log_node::read_queue::{PendingRead, ReadPurpose};
+use crate::progress::Progress;
 use crate::protocol::{Forward, PeerFlushed, RangeChecksum, ReplyBody};
 use crate::{Generation, Lsn, NodeId, TimelineId};
 
@@ -32,6 +33,9 @@ enum ForwardedBody {
     /// Asks for the acknowledgement of a prefix of this range.
     Request(Range<Lsn>),
     Flushed(PeerFlushed),
+    /// Asks for the report that a broker would otherwise carry.
+    ProgressRequest,
+    Progress(Progress),
 }
 
 impl Replica {
@@ -44,9 +48,7 @@ impl Replica {
         // A reachable peer may be slow. A dead or briefly overloaded node must cause no requests.
         let is_isolated = !peers().any(|peer| context.is_peer_alive(peer));
         let is_needed = |&peer: &_| is_isolated || context.is_link_cut(peer);
-        // Version 0.4.0 has no key, and would end the session that forwards a message.
-        let has_key =
-            |peer: &_| (context.peer_vote_keys.get(peer)).is_some_and(|it| !it.is_empty());
+        let has_key = |&peer: &_| accepts_forwarded(context, peer);
         let sessions = [self.streams.find_leased_session(), self.writer_session];
         for peer in Vec::from_iter(peers().filter(is_needed).filter(has_key)) {
             for session in sessions.into_iter().flatten() {
@@ -93,6 +95,14 @@ impl Replica {
                     self.start_read(context, session, range, purpose);
                 }
             }
+            ForwardedBody::ProgressRequest => {
+                let body = ForwardedBody::Progress(self.build_progress());
+                self.send_forward(context, session, node, body);
+            }
+            ForwardedBody::Progress(progress) => {
+                self.learn_peer_progress(context, node, &progress);
+                self.trim_log(context);
+            }
             ForwardedBody::Flushed(flushed) => {
                 let commit_lsn = self.acceptor.commit_lsn;
                 self.handle_peer_flushed(context, (node, generation), flushed);
@@ -119,6 +129,23 @@ impl Replica {
         }
     }
 
+    /// Asks the peers through the clients for their positions, if a complete segment cannot be
+    /// trimmed and no peer is reachable. The replica may reach no broker either.
+    pub(super) fn request_forwarded_progress(&self, context: &mut Context) {
+        let peers = || self.spec.membership.iter_peers(context.node);
+        if self.get_trimmable_lsn() >= self.spec.segment_size.round_down(self.acceptor.end_lsn)
+            || peers().any(|peer| context.is_peer_alive(peer))
+        {
+            return;
+        }
+        let sessions = [self.streams.find_leased_session(), self.writer_session];
+        for peer in Vec::from_iter(peers().filter(|&peer| accepts_forwarded(context, peer))) {
+            for session in sessions.into_iter().flatten() {
+                self.send_forward(context, session, peer, ForwardedBody::ProgressRequest);
+            }
+        }
+    }
+
     fn send_forward(
         &self,
         context: &mut Context,
@@ -137,4 +164,9 @@ impl Replica {
             (self.log).emit_when_durable(context, Output::Reply(session, self.spec.id, body));
         }
     }
+}
+
+/// Version 0.4.0 has no key, and would end the session that forwards a message.
+fn accepts_forwarded(context: &Context, peer: NodeId) -> bool {
+    (context.peer_vote_keys.get(&peer)).is_some_and(|key| !key.is_empty())
 }
