@@ -17,5 +17,6 @@ on processes. Nodes and shards now have change versions too. A declaration of th
 `admission_on_the_longer_chain_ends_a_declaration_of_the_shorter_one` in `core`.
 
 **Known issue.** The lengths still decide where [version 0.4.0 has recorded no version](bug-recovery-prefers-older-consumer.md):
-`known_issue_recovery_reverts_changes_of_the_previous_release_on_the_shorter_chain`. No fix exists from what is stored. A short cache of 0.4.0 with a drained node
-is the same whether the drain followed the backup, or preceded it and the restored chain has since ended the drain, and the store does not record where the backup ended.
+`known_issue_recovery_reverts_changes_of_the_previous_release_on_the_shorter_chain`. No complete fix exists. Let the restored chain drain a node at version 5
+and activate it at 6, and let a cache of 0.4.0 have it draining at another version 7. A backup at 5 and two unrelated lost commits leave the same as a backup at 6 and a
+second drain, but need different results. Reading the whole chain could decide the cases in which it has never changed the entry. That was not attempted.
