@@ -158,6 +158,48 @@ async fn loss_of_every_disk_stops_only_the_timelines_with_stored_segments() {
 }
 
 #[tokio::test]
+async fn loss_of_every_disk_stops_a_timeline_with_an_offloaded_tail() {
+    let mut cluster = create_cluster().await;
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let offloaded = create_log(&client, ConsumerSpec::NONE, 1 << 20, 10_000).await;
+    let empty = create_log(&client, ConsumerSpec::NONE, 1 << 20, 0).await;
+    create_log(&client, ABSENT_CONSUMER, 32 << 20, FILLER_BYTES).await;
+    for node in NODES {
+        wait_until("the tail is offloaded", async || {
+            fetch_metric(&cluster, node, "offloads_total").await > 0.0
+        })
+        .await;
+    }
+    replace_all_disks(&mut cluster).await;
+    for node in NODES {
+        wait_until("the replica reports the lost log", async || {
+            let state = client.get_reader().get_replica_state(node, offloaded).await;
+            state.is_ok_and(|state| {
+                assert!(!state.progress.is_verified, "{state:?}");
+                state.alarm == Some(Alarm::LogLost)
+            })
+        })
+        .await;
+    }
+    let writer = client.open_writer(empty).await.unwrap();
+    assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
+    let arguments = ["timeline", "repair", &offloaded.to_string(), "--end-lsn=0"];
+    for node in NODES {
+        // A replica that a peer has told of the loss asks the store only after the first repair.
+        wait_until("the repaired replica is verified", async || {
+            let mut repair = tokio::process::Command::from(cluster.build_command(&arguments));
+            repair.output().await.unwrap();
+            let state = client.get_reader().get_replica_state(node, offloaded).await;
+            state.is_ok_and(|state| state.progress.is_verified)
+        })
+        .await;
+    }
+    let writer = client.open_writer(offloaded).await.unwrap();
+    assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
+}
+
+#[tokio::test]
 async fn known_issue_loss_of_every_disk_restarts_a_timeline_without_a_stored_segment() {
     let mut cluster = create_cluster().await;
     cluster.start_nodes().await.unwrap();
