@@ -61,7 +61,13 @@ pub async fn run_log_node(
     settings.to_core_settings().validate_timeouts()?;
     check_memory_limit(MIN_MEMORY, "a log node")?;
     directories::prepare_directories(&settings)?;
-    let metrics = Arc::new(Metrics::new(&mut context.metrics.lock()));
+    let metrics = {
+        // No scrape sees the gauges before the lock is released.
+        let mut registry = context.metrics.lock();
+        let metrics = Metrics::new(&mut registry);
+        metrics.record_start();
+        Arc::new(metrics)
+    };
     // Segment buffers are unmapped when freed.
     walbroker_service::set_allocator_thresholds(4 << 20, 8 << 20);
     // Each concurrent read of a disk or a directory store has a thread.
@@ -83,6 +89,7 @@ async fn repeat_incarnations<F: Future<Output = anyhow::Result<()>>>(
     let mut unlock_deadline = Instant::now();
     loop {
         let result = start_incarnation().await;
+        metrics.record_start();
         context.readiness.set_ready(false);
         context.liveness.record_exit();
         match result {

@@ -14,6 +14,7 @@ use crate::replacement::ReplacementMetrics;
 type Gauge = prometheus_client::metrics::gauge::Gauge<f64, AtomicU64>;
 type GaugeDefinition = (&'static str, &'static str, fn(&NodeStatistics) -> f64);
 
+const UNVERIFIED_GAUGE: &str = "unverified_replicas";
 const GAUGES: [GaugeDefinition; 9] = [
     ("replicas", "Replicas on the node", |statistics| {
         statistics.load.timeline_count.into()
@@ -24,8 +25,8 @@ const GAUGES: [GaugeDefinition; 9] = [
         |statistics| statistics.load.stream_count.into(),
     ),
     (
-        "unverified_replicas",
-        "Replicas that have not reconciled with their peers",
+        UNVERIFIED_GAUGE,
+        "Replicas that have not reconciled with their peers, or 1 while the node starts",
         |statistics| statistics.load.unverified_count.into(),
     ),
     (
@@ -124,6 +125,15 @@ impl Metrics {
                 "tail_recoveries",
                 "Elections won for a silent writer",
             ),
+        }
+    }
+
+    /// Operators wait for 0 before they touch another rack, and a start has not yet counted.
+    pub(crate) fn record_start(&self) {
+        for (gauge, (name, ..)) in self.gauges.iter().zip(GAUGES) {
+            if name == UNVERIFIED_GAUGE {
+                gauge.set(1.0);
+            }
         }
     }
 

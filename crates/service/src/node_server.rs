@@ -55,8 +55,10 @@ impl NodeServer {
                 node: registration.id.0,
                 process: rand::random(),
                 is_stalled: false,
+                is_starting: true,
             },
             is_stalled: Arc::default(),
+            has_routes: Arc::default(),
             catalog,
         };
         let is_bound_address = (listener.local_addr())
@@ -84,6 +86,7 @@ impl NodeServer {
     /// Starts to serve the node's own service.
     pub fn set_routes(&self, routes: Routes) {
         self.routes.set_routes(routes);
+        self.service.has_routes.store(true, Relaxed);
     }
 
     /// Returns the flag by which the node declares that it is hung and may be replaced.
@@ -162,6 +165,7 @@ struct IdentityService {
     transport: Transport,
     response: IdentifyProcessResponse,
     is_stalled: Arc<AtomicBool>,
+    has_routes: Arc<AtomicBool>,
     catalog: CatalogClient,
 }
 
@@ -212,6 +216,7 @@ impl node_server::Node for IdentityService {
         self.transport.get_identity(&request)?;
         Ok(Response::new(IdentifyProcessResponse {
             is_stalled: self.is_stalled.load(Relaxed),
+            is_starting: !self.has_routes.load(Relaxed),
             ..self.response
         }))
     }

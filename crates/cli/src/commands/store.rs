@@ -187,7 +187,8 @@ impl StoreCheck {
                     is_confirmed = true;
                     for timeline in &reference.timelines {
                         self.report_problem(format!(
-                            "offloaded bytes of timeline {timeline}: {error}"
+                            "offloaded bytes of timeline {timeline}: {error}; this is no gap if log node {} can copy them from a peer, so repeat the check later",
+                            node.id
                         ));
                     }
                 }

@@ -18,7 +18,7 @@ const NODE_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const STORE_PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Checks that the node of `spec` answers at its address. Returns `channel`, or a new one if there
+/// Checks that the node of `spec` serves at its address. Returns `channel`, or a new one if there
 /// is none.
 pub(super) async fn probe_node(
     transport: &Transport,
@@ -37,8 +37,11 @@ pub(super) async fn probe_node(
     };
     let mut client = NodeClient::new(channel.clone());
     match client.identify_process(IdentifyProcessRequest {}).await {
-        Ok(answer) if answer.get_ref().node == spec.id.0 => Ok(channel),
-        Ok(answer) => anyhow::bail!("node {} answers there", answer.get_ref().node),
+        Ok(answer) if answer.get_ref().node != spec.id.0 => {
+            anyhow::bail!("node {} answers there", answer.get_ref().node)
+        }
+        Ok(answer) if answer.get_ref().is_starting => anyhow::bail!("it is still starting"),
+        Ok(_) => Ok(channel),
         Err(status) => anyhow::bail!("{}", status.message()),
     }
 }

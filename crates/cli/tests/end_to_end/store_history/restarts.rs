@@ -63,6 +63,91 @@ async fn node_that_could_not_write_its_final_counter_refuses_a_copy_without_its_
     }
 }
 
+#[tokio::test]
+async fn recovery_completes_a_bucket_move_whose_copy_one_node_refuses() {
+    let mut cluster = TestCluster::start(|settings| {
+        (settings.store, settings.page_server_count) = (None, 0);
+        settings.log_node_count = 6;
+    })
+    .await;
+    let names = Vec::from_iter((1..=6).map(NodeId).map(NodeName::LogNode));
+    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
+    let client = cluster.connect_client().await;
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::NONE),
+        segment_size: SEGMENT_BYTES.try_into().unwrap(),
+        members: Some([1, 2, 3].map(NodeId)),
+        ..TimelineRequest::new(1.into())
+    };
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&[request]).await.unwrap();
+    let mut log = Log {
+        timeline: request.id,
+        content: Vec::new(),
+    };
+    log.extend_to(&client, 1).await;
+    log.wait_for_segments(&client, true).await;
+    for &name in &names[..5] {
+        cluster.stop_node(name).await.unwrap();
+    }
+    let copy = copy_store(&cluster, &store, "copy").await;
+    cluster.stop_node(names[5]).await.unwrap();
+    set_store(&mut cluster, &names, &copy);
+    for &name in &names {
+        cluster.get_node_mut(name).start_process().unwrap();
+    }
+    expect_exits(&mut cluster, &names[5..], RESTORED_STORE_MESSAGE).await;
+    log.extend_to(&client, 4).await;
+    log.wait_for_segments(&client, true).await;
+
+    cluster.stop_nodes().await.unwrap();
+    for &name in names.iter().chain(&names) {
+        recover_store(&cluster, name).await;
+    }
+    cluster.start_nodes().await.unwrap();
+    log.verify_content(&client, 0).await;
+    (cluster.run_command(&["store", "verify", "--store", copy.to_str().unwrap()])).await;
+}
+
+#[tokio::test]
+async fn page_server_that_waits_in_its_start_is_critical() {
+    let (mut cluster, _client, store) = start_cluster().await;
+    for name in [PAGE_SERVER].into_iter().chain(LOG_NODES) {
+        cluster.stop_node(name).await.unwrap();
+    }
+    let copy = copy_store(&cluster, &store, "copy").await;
+    let names = [LOG_NODES[0], LOG_NODES[1], PAGE_SERVER];
+    set_store(&mut cluster, &names, &copy);
+    for name in names {
+        cluster.get_node_mut(name).start_process().unwrap();
+    }
+    for name in &names[..2] {
+        cluster.wait_until_ready(*name).await.unwrap();
+    }
+    // The findings of the stop end meanwhile.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    wait_for_status_text(&cluster, "every page server is down", true).await;
+    cluster.get_node_mut(PAGE_SERVER).check_process().unwrap();
+}
+
+#[tokio::test]
+async fn empty_disk_counts_as_unverified_while_it_waits_in_its_start() {
+    let (mut cluster, _) = prepare_outdated_move().await;
+    let node = cluster.get_node_mut(LOG_NODES[0]);
+    node.start_process().unwrap();
+    let mut count = None;
+    wait_until("the node has the metric", async || {
+        count = (node
+            .fetch_metric("walbroker_log_node_unverified_replicas")
+            .await)
+            .ok();
+        count.is_some()
+    })
+    .await;
+    assert_eq!(count, Some(1.0));
+    node.kill_process().unwrap();
+}
+
 fn count_batches(store: &Path) -> usize {
     std::fs::read_dir(store.join("catalog/batches"))
         .unwrap()

@@ -48,6 +48,7 @@ async fn verification_names_the_timeline_of_a_missing_or_truncated_tail_object()
     expect_problem(&cluster, &flags, &expected).await;
     std::fs::remove_dir_all(copy.join("tails")).unwrap();
     expect_problem(&cluster, &flags, &expected).await;
+    expect_problem(&cluster, &flags, "no gap if log node 1 can copy them").await;
 }
 
 #[tokio::test]
