@@ -90,6 +90,19 @@ impl Change {
         };
         nodes.into_iter().map(build_exclusion).collect()
     }
+
+    /// Returns whether this is a node's own admission, which needs no conflict with other changes:
+    /// it depends only on that node's generation, and the committer validates that. The admissions
+    /// of a returning rack can then share a commit.
+    pub fn is_admission(&self) -> bool {
+        matches!(
+            self,
+            Self::ChangeAdmission {
+                change: AdmissionChange::Admit { .. },
+                ..
+            }
+        )
+    }
 }
 
 impl Catalog {

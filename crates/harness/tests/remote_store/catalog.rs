@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use walbroker_core::catalog::{Catalog, CatalogError};
+use walbroker_core::catalog::{AdmissionChange, Catalog, CatalogError, Change};
 use walbroker_core::{Generation, NodeId};
 use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
 use walbroker_remote_store::{
@@ -48,6 +48,37 @@ async fn concurrent_processes_agree_on_the_cluster_and_get_distinct_generations(
             .into_iter()
             .unzip();
         assert_eq!((clusters.len(), generations.len()), (1, 24));
+    }
+}
+
+#[tokio::test]
+async fn admission_conflicts_only_with_a_change_of_its_own_generation() {
+    let fixture = Fixture::new();
+    let client = create_cluster(&fixture.open_store("test")).await;
+    let nodes = [1, 2, 3, 4].map(NodeId);
+    let exclude_nodes = |catalog: &Catalog| {
+        let generations = nodes.map(|node| (node, catalog.get_quorum_generation(node)));
+        Ok(Change::build_exclusions(generations.to_vec(), 1))
+    };
+    let base = client.commit_changes(exclude_nodes).await.unwrap();
+    let restarted = nodes[3];
+    let registration = build_registration(restarted.0);
+    client.register_generation(registration).await.unwrap();
+    // Every admission is planned on `base`, as are those of a rack that returns at once.
+    for node in nodes {
+        let generation = base.get_quorum_generation(node).to_admitted();
+        let change = AdmissionChange::Admit { generation };
+        let mut plan_count = 0;
+        let commit = client.commit_changes_from(base.clone(), |catalog| {
+            plan_count += 1;
+            Ok(catalog.select_valid_changes(&[Change::ChangeAdmission { node, change }]))
+        });
+        let generation = commit.await.unwrap().get_quorum_generation(node);
+        let expected = match node == restarted {
+            true => (2, true),
+            false => (1, false),
+        };
+        assert_eq!((plan_count, generation.is_excluded()), expected, "{node}");
     }
 }
 

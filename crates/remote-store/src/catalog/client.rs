@@ -236,8 +236,8 @@ impl CatalogClient {
 
     /// Atomically commits the changes that `plan_changes` returns for the latest catalog, and
     /// returns a catalog that includes them. `plan_changes` runs again if a node, a shard or a
-    /// timeline that it changes has changed meanwhile, except as [`Proposal::roles_digest`] permits.
-    /// Changes without effect commit nothing.
+    /// timeline that it changes has changed meanwhile, except as [`Proposal::roles_digest`] and
+    /// [`Change::is_admission`] permit. Changes without effect commit nothing.
     ///
     /// After a transient error, the changes of the last run may or may not be committed.
     pub async fn commit_changes(
@@ -264,7 +264,7 @@ impl CatalogClient {
             let proposal = Proposal {
                 id: rand::random(),
                 base_version: version,
-                is_conditional: true,
+                is_conditional: !changes.iter().all(Change::is_admission),
                 roles_digest: catalog.compute_roles_digest(&changes),
                 changes: changes.clone(),
                 creations: Vec::new(),
