@@ -43,8 +43,25 @@ Each pair ran back to back, once. Cells are the stall p99 in ms, the log nodes' 
 | The same with two thirds of the nodes and timelines | 516; 17.0; 25 | 479; 16.8; 47 | 483 and 0. On 92f9bc8, 4,998 appends failed. |
 
 The best `rack-loss` and `rack-bounce` in the manual ran on another machine, shortly before 6021e3e. The generator was saturated in every
-full-size run with late commits, so starvation is the likely cause. That is not proven: no run was profiled, and at two thirds of the size,
+full-size run with late commits, which suggested starvation. But at two thirds of the size,
 6021e3e had late commits with an unsaturated generator.
 
 Three more alternating runs of `rack-loss` had a stall p99 of 4,014, 676 and 299 ms on 6021e3e, and 272, 124 and 158 ms on 8b03cd4. In the
 first, the host withheld 172 s, and 188,223 appends overflowed. The others broke no promise.
+
+## At a fifth of the append rates
+
+All nodes and timelines remain. Each pair ran back to back, once. Cells are the stall p99 in ms, the log nodes' cores, and the idle cores before the last fault.
+
+| Scenario | ec88a20 | bf4d0cb | Broken promises |
+|---|---|---|---|
+| `rack-loss`, a fifth | 11; 7.4; 18 | 13; 14.8; 9 | None, and both meet the scenario's bounds |
+| `reboot-beside-dead-rack`, a fifth | 287; 11.2; 12 | 502; 16.5; 7 | bf4d0cb: 11,436 timelines with a late commit |
+| `reboot-beside-dead-rack`, full | 128; 14.8; 7 | 553; 18.2; 5 | bf4d0cb: 16,912. 10,321 appends failed. |
+
+So `rack-loss` passes with idle cores, while the reboot had a [cause in the logic](bug-admissions-commit-one-at-a-time.md), whose entry has the runs after its fix.
+With that fix, one full `rack-loss` broke no promise and missed its bounds: the stall p99 was 440 ms, and the generator ran 1.4 s late.
+
+The log nodes' extra processor time does not fall with the append rate. That fits a cost per sync and peer, such as the acknowledgements between replicas.
+A profile of 12 log nodes on six cores of a busy machine showed no new hot function, and 1.7 cores for both releases. Each node there has 10 peers instead of 75,
+so it does not explain the full fleet, which was not profiled.
