@@ -27,7 +27,8 @@ pub struct StoreProbe {
 pub(super) struct StoreProbes {
     failure_count: u32,
     is_checkpoint_failing: bool,
-    /// For each peer that cannot write, the consecutive writes that have succeeded here meanwhile.
+    /// For each peer that cannot write, the consecutive writes that have succeeded here meanwhile,
+    /// and since this server's checkpoints last failed.
     write_counts: BTreeMap<NodeId, u32>,
     peer_nonces: BTreeMap<NodeId, u64>,
 }
@@ -40,6 +41,10 @@ impl StoreProbes {
             .filter(|(_, reply)| reply.has_store_failure)
             .map(|(&peer, _)| (peer, self.write_counts.get(&peer).copied().unwrap_or(0)))
             .collect();
+        if round.is_checkpoint_failing {
+            // The peer may have the same failure, and needs all of these rounds to notice its end.
+            self.write_counts.values_mut().for_each(|count| *count = 0);
+        }
         let Some(probe) = &round.store_probe else {
             return Vec::new();
         };
@@ -49,7 +54,7 @@ impl StoreProbes {
         };
         self.failure_count = count_if(!probe.is_writable, self.failure_count);
         for count in self.write_counts.values_mut() {
-            *count = count_if(probe.is_writable, *count);
+            *count = count_if(probe.is_writable && !round.is_checkpoint_failing, *count);
         }
         (probe.peer_nonces.iter())
             .filter(|&(&peer, &nonce)| self.peer_nonces.insert(peer, nonce) != Some(nonce))

@@ -325,6 +325,29 @@ fn store_outage_moves_no_shard_although_servers_notice_its_end_at_different_time
 }
 
 #[test]
+fn shared_checkpoint_failure_moves_no_shard_although_probes_pass_and_it_ends_at_different_times() {
+    for server_count in [2, 3] {
+        let mut fleet = Fleet::new(server_count);
+        let all_servers = Vec::from_iter(0..server_count as usize);
+        for (servers, round_count) in [(all_servers, 100), (vec![0], 7), (vec![], 20)] {
+            fleet.claim_failure_servers = servers;
+            fleet.run_rounds(round_count, |_, _| true);
+        }
+        assert_eq!(fleet.move_count, 0, "server_count {server_count}");
+    }
+}
+
+#[test]
+fn server_whose_checkpoints_keep_failing_after_a_shared_failure_loses_its_shards() {
+    let mut fleet = Fleet::new(2);
+    fleet.claim_failure_servers = vec![0, 1];
+    fleet.run_rounds(100, |_, _| true);
+    fleet.claim_failure_servers = vec![0];
+    fleet.run_rounds(store_probes::TAKEOVER_WRITE_COUNT + 4, |_, _| true);
+    assert_eq!(fleet.get_shard_counts(), [0, 32]);
+}
+
+#[test]
 fn exit_needs_another_server_that_has_caught_up_and_may_not_exit() {
     let mut fleet = Fleet::new(4);
     let plan_exit = |fleet: &Fleet, index| fleet.plan_exit(index, EXIT_PERMIT_TIMEOUT);
