@@ -4,6 +4,7 @@
 //! builds pages, and a background runtime makes all store requests and probes.
 
 mod applied_log;
+mod fetch_queue;
 mod metrics;
 mod page_cache;
 mod page_loader;

@@ -3,21 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::sync::Semaphore;
-use walbroker_core::Lsn;
+use tokio::time::Instant;
 use walbroker_core::page::{PAGE_SIZE, RecentPage, apply_delta, has_page_image};
+use walbroker_core::{Lsn, TenantId};
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{PageBatch, PageContent, PageKey, ShardView};
 
+use crate::fetch_queue::FetchQueue;
 use crate::page_cache::{ContentBuilder, PageCache};
 use crate::shared::Shared;
-
-/// Bounds the connections to the store. Further reads wait for a permit within their timeout.
-const MAX_CONCURRENT_FETCHES: usize = 128;
 
 /// Everything that determines a page at `recent.lsn`, captured in one step of the event loop.
 pub(crate) struct PageSnapshot {
     pub(crate) view: ShardView,
+    pub(crate) tenant: TenantId,
     pub(crate) page: PageKey,
     pub(crate) recent: RecentPage,
 }
@@ -43,21 +42,22 @@ impl PageSnapshot {
 
 pub(crate) struct PageLoader {
     shared: Arc<Shared>,
-    fetch_permits: Semaphore,
+    fetch_queue: FetchQueue,
 }
 
 impl PageLoader {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         Self {
             shared,
-            fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
+            fetch_queue: FetchQueue::new(),
         }
     }
 
-    /// Returns a base for [`PageSnapshot::build_page`].
+    /// Returns a base for [`PageSnapshot::build_page`]. The caller aborts it at `deadline`.
     pub(crate) async fn load_base(
         &self,
         snapshot: &PageSnapshot,
+        deadline: Instant,
     ) -> Result<PageContent, StoreError> {
         let (cache, page) = (&self.shared.page_cache, snapshot.page);
         let (cached, min_lsn) = (
@@ -69,19 +69,23 @@ impl PageLoader {
         }
         let mut batch = PageBatch::new(snapshot.view.clone());
         batch.add_page(page, cached);
-        cache
-            .get_or_fetch(page, min_lsn, self.fetch_page(batch))
-            .await
+        let fetch = self.fetch_page(batch, snapshot.tenant, deadline);
+        cache.get_or_fetch(page, min_lsn, fetch).await
     }
 
     /// Returns the only page of `batch`, and caches its neighbours, which a scan reads next.
-    async fn fetch_page(&self, mut batch: PageBatch) -> Result<PageContent, StoreError> {
+    async fn fetch_page(
+        &self,
+        mut batch: PageBatch,
+        tenant: TenantId,
+        deadline: Instant,
+    ) -> Result<PageContent, StoreError> {
         let shared = self.shared.clone();
         shared
             .metrics
             .cache_misses
             .inc_by(batch.get_request_count() as u64);
-        let _permit = self.fetch_permits.acquire().await;
+        let _permit = self.fetch_queue.acquire_permit(tenant, deadline).await;
         let fetch = async move {
             batch.fetch_blocks(shared.catalog.get_store()).await?;
             batch.add_fetched_pages();

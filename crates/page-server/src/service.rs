@@ -177,7 +177,9 @@ impl PageService {
                 });
             }
             None => {
-                let result = timeout_at(deadline, self.loader.load_base(&snapshot)).await;
+                // Boxed, so that reads that need no fetch do not hold its memory.
+                let load = Box::pin(self.loader.load_base(&snapshot, deadline));
+                let result = timeout_at(deadline, load).await;
                 let durations = &self.shared.metrics.uncached_read_duration_seconds;
                 durations.observe(start_time.elapsed().as_secs_f64());
                 let message = "the object store did not return the page's blocks in time";

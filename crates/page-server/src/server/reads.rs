@@ -63,6 +63,7 @@ impl Server {
         match self.shards.find_page(spec, page_number, read.min_lsn) {
             PageLookup::Ready(view, recent) => Ok(Some(PageSnapshot {
                 view: view.clone(),
+                tenant: spec.tenant,
                 page: read.page,
                 recent,
             })),
