@@ -7,4 +7,5 @@
 - **Cost.** One check of the object for each complete segment beyond the known commit.
 - **Limit.** Without a digest, such a segment is listed as gone, even with `--accept-uncompared-segments`. The disks are the same as in a run in which an
   intermediate term has replaced those bytes, where an upload would store uncommitted ones.
-- **Tests.** `recovery_uploads_segments_of_a_pruned_term_whose_digests_a_peer_has_verified`, `recovery_never_uploads_segments_of_a_pruned_term_without_a_digest`.
+- **Tests.** `recovery_uploads_segments_of_a_pruned_term_whose_digests_a_peer_has_verified`, `recovery_never_uploads_segments_of_a_pruned_term_without_a_digest`,
+  `known_issue_committed_segments_of_a_pruned_term_are_gone_without_a_digest`.

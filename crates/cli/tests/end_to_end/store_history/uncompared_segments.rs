@@ -209,6 +209,17 @@ async fn recovery_never_uploads_segments_of_a_pruned_term_without_a_digest() {
 }
 
 #[tokio::test]
+async fn known_issue_committed_segments_of_a_pruned_term_are_gone_without_a_digest() {
+    let fixture = Fixture::create_with_later_writers(false, 2).await;
+    fixture.replace_digests(&[]);
+    recover_twice(&fixture.cluster, &LOG_NODES).await;
+    assert!(
+        !fixture.segment_paths.iter().any(|path| path.exists()),
+        "known issue no longer shows: the recovery restores the segments; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
 async fn recovery_names_the_remedy_for_a_corrupt_list_of_digests() {
     let fixture = Fixture::create(false).await;
     recover_store(&fixture.cluster, LOG_NODES[1]).await;
