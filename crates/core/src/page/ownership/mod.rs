@@ -75,6 +75,9 @@ const STORE_PROBE_ROUND_COUNT: u32 = 10;
 /// Servers notice the start or end of an outage of all log nodes within two rounds of each other.
 const ISOLATION_ROUND_COUNT: u32 = 4;
 
+/// The rounds after which a server that reaches log nodes replaces a peer that reaches no node.
+const PEER_ISOLATION_ROUND_COUNT: u32 = 2 * ISOLATION_ROUND_COUNT;
+
 /// The rounds after which a server takes a shard that it can stream from an owner that cannot.
 const UNSOURCED_ROUND_COUNT: u32 = 10;
 
@@ -106,6 +109,17 @@ pub struct ProbeReply {
     pub reachable_peers: Vec<NodeId>,
 }
 
+impl ProbeReply {
+    /// Returns whether the server reaches neither a log node nor a peer. It then cannot tell that its peers
+    /// work, so it does not give its shards away. One whose checkpoints stall without an error looks the same.
+    fn is_fully_isolated(&self) -> bool {
+        !self.accepts_shards
+            && !self.has_store_failure
+            && self.exit_timeout.is_none()
+            && self.reachable_peers.is_empty()
+    }
+}
+
 /// The result of probing [`PeerMonitor::list_peers`] once.
 #[derive(Clone, Debug, Default)]
 pub struct ProbeRound {
@@ -135,6 +149,8 @@ pub struct PeerMonitor {
     connected_round_count: u32,
     /// Set while no log node answers: the rounds in a row in which most peers accepted shards.
     isolated_round_count: Option<u32>,
+    /// For each fully isolated peer, the rounds in a row in which most log nodes have answered here.
+    isolated_peer_round_counts: BTreeMap<NodeId, u32>,
     /// The clock of `peers`. It advances by [`PROBE_INTERVAL`] per round, however late that is.
     round_time: Instant,
     peers: PeerTable,
@@ -175,9 +191,13 @@ impl PeerMonitor {
     }
 
     /// Returns the log nodes to probe in a round with `catalog`. A server with silent peers needs them to
-    /// distinguish its own isolation from their failure.
+    /// distinguish its own isolation from their failure, and one with isolated peers to rule out an outage.
     pub fn list_log_nodes<'a>(&self, catalog: &'a Catalog) -> Vec<&'a NodeSpec> {
-        if self.silent_peers.is_empty() && !self.round.lacks_sources && !self.is_isolated() {
+        if self.silent_peers.is_empty()
+            && !self.round.lacks_sources
+            && !self.is_isolated()
+            && self.isolated_peer_round_counts.is_empty()
+        {
             return Vec::new();
         }
         let seed = TimelineId::from(u128::from(self.node.0));
@@ -311,6 +331,16 @@ impl PeerMonitor {
             Some(count) if do_peers_work => count.saturating_add(1),
             _ => 0,
         });
+        let do_log_nodes_work = 2 * round.reachable_log_node_count > log_node_count;
+        self.isolated_peer_round_counts = (round.replies.iter())
+            .filter(|(_, reply)| reply.is_fully_isolated())
+            .map(
+                |(&peer, _)| match self.isolated_peer_round_counts.get(&peer) {
+                    Some(count) if do_log_nodes_work => (peer, count.saturating_add(1)),
+                    _ => (peer, 0),
+                },
+            )
+            .collect();
     }
 
     fn update_unsourced_shards(&mut self, catalog: &Catalog, round: &ProbeRound) {
@@ -352,10 +382,14 @@ impl PeerMonitor {
             && !self.peers.is_alive_anywhere(self.round_time, node)
             && (!self.contested_peers.contains(&node)
                 || self.is_silent_for(node, CONTESTED_ROUND_COUNT));
+        let is_isolated_peer =
+            self.isolated_peer_round_counts.get(&node) >= Some(&PEER_ISOLATION_ROUND_COUNT);
         match self.isolated_round_count {
             Some(ISOLATION_ROUND_COUNT..) if node == self.node => ServerState::Lost,
             Some(_) => ServerState::Up,
-            None if self.store_probes.has_peer_failure(node) => ServerState::Lost,
+            None if is_isolated_peer || self.store_probes.has_peer_failure(node) => {
+                ServerState::Lost
+            }
             None if !is_down => ServerState::Up,
             None if self.is_silent_for(node, EVICTION_ROUND_COUNT) => ServerState::Lost,
             None => ServerState::Down,

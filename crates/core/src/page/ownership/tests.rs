@@ -17,6 +17,8 @@ struct Fleet {
     urgent_shards: BTreeSet<ShardId>,
     /// The servers that have no source for a timeline of shard 0.
     unsourced_servers: Vec<NodeId>,
+    /// The servers that answer probes, but can open no connection to a node.
+    inbound_only_servers: Vec<usize>,
 }
 
 impl Fleet {
@@ -36,6 +38,7 @@ impl Fleet {
             probe_nonces: BTreeMap::new(),
             urgent_shards: BTreeSet::new(),
             unsourced_servers: Vec::new(),
+            inbound_only_servers: Vec::new(),
         };
         for id in (0..count).chain(LOG_NODES) {
             fleet.add_node(id);
@@ -80,6 +83,7 @@ impl Fleet {
             let store_probe = self.probe_store(index, is_writable);
             let is_reachable = |other| {
                 other != index as u32
+                    && !self.inbound_only_servers.contains(&index)
                     && is_linked(index as u32, other)
                     && is_linked(other, index as u32)
             };
@@ -227,6 +231,38 @@ fn server_that_reaches_no_log_node_hands_over_its_shards_unless_all_servers_are_
     );
     fleet.run_rounds(5, |_, _| true);
     assert_eq!(fleet.get_shard_counts(), [16; 3]);
+}
+
+#[test]
+fn server_that_answers_but_reaches_no_node_is_replaced_in_all_shards_until_it_recovers() {
+    for server_count in [2, 3, 10] {
+        let mut fleet = Fleet::new(server_count);
+        fleet.inbound_only_servers = vec![0];
+        fleet.run_rounds(15, |_, _| true);
+        let mut shards = fleet.catalog.compute_shard_servers().into_values();
+        assert!(
+            shards.all(|servers| servers.owner != NodeId(0) && servers.follower != Some(NodeId(0)))
+        );
+        let move_count = fleet.move_count;
+        fleet.run_rounds(3 * CONTESTED_ROUND_COUNT, |_, _| true);
+        assert_eq!(fleet.move_count, move_count);
+        fleet.inbound_only_servers.clear();
+        fleet.run_rounds(10, |_, _| true);
+        assert_eq!(fleet.get_shard_counts(), vec![16; server_count as usize]);
+    }
+}
+
+#[test]
+fn server_that_reaches_no_peer_keeps_its_shards_through_an_outage_of_the_log_nodes() {
+    for server_count in [2, 3] {
+        let mut fleet = Fleet::new(server_count);
+        fleet.inbound_only_servers = vec![0];
+        fleet.run_rounds(100, |_, other| !LOG_NODES.contains(&other));
+        fleet.run_rounds(3, |_, _| true);
+        fleet.inbound_only_servers.clear();
+        fleet.run_rounds(20, |_, _| true);
+        assert_eq!(fleet.move_count, 0);
+    }
 }
 
 #[test]
