@@ -89,6 +89,14 @@ pub enum StoreError {
         version: CatalogVersion,
     },
     #[error(
+        "the running nodes do not have version {version} of the catalog in the object store {store}, so they use another copy of it, \
+         and apply no change of this one. Check --store and --store-endpoint"
+    )]
+    DivergedStore {
+        store: String,
+        version: CatalogVersion,
+    },
+    #[error(
         "the object store {store} lacks objects that node {node} has written to it. {WRONG_STORE_REMEDY}"
     )]
     LostWrites { store: String, node: NodeId },

@@ -5,6 +5,7 @@ mod detachment;
 mod fleet_starts;
 mod late_clone;
 mod mock_verifier;
+mod outdated_clients;
 mod random_recovery;
 mod recovery;
 mod restarts;

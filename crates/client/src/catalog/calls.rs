@@ -113,7 +113,7 @@ impl NodeCaller {
         }
     }
 
-    fn get_channel(&self, target: &Target) -> Result<Channel, Status> {
+    pub(super) fn get_channel(&self, target: &Target) -> Result<Channel, Status> {
         let mut channels = self.channels.lock();
         if let Some(channel) = channels.get(target).and_then(Weak::upgrade) {
             return Ok(Channel::clone(&channel));
@@ -130,7 +130,8 @@ impl NodeCaller {
     }
 
     /// Calls `targets` in order, each as soon as the previous one has failed or is late. Returns
-    /// the first success with its index. `transfer_duration` extends the timeouts.
+    /// the first success with its index. `transfer_duration` extends the timeouts. A failure is
+    /// `NotFound` if any node has another cluster or store name.
     pub(super) async fn call_first_node<T, F: Future<Output = Result<T, Status>>>(
         &self,
         targets: &[Target],
@@ -141,6 +142,7 @@ impl NodeCaller {
         let (mut started_count, mut deadline) = (0, Instant::now());
         let start_time = self.clock.now();
         let mut awaited_index: Option<usize> = None;
+        let mut failure_code = Code::Unavailable;
         while started_count < targets.len() || !calls.is_empty() {
             let is_due = async {
                 // A timer has a resolution of a millisecond.
@@ -153,10 +155,14 @@ impl NodeCaller {
                 Some((index, result)) = calls.next() => {
                     let target: &Target = &targets[index];
                     self.hedging.lock().record_response(self.clock.now(), target.clone());
-                    let status = match result {
+                    let status: Status = match result {
                         Ok(value) => return Ok((index, value)),
-                        Err(status) => target.describe_failure(&status),
+                        Err(status) => status,
                     };
+                    if status.code() == Code::NotFound {
+                        failure_code = Code::NotFound;
+                    }
+                    let status = target.describe_failure(&status);
                     if is_refusal(&status) {
                         return Err(status);
                     }
@@ -189,7 +195,7 @@ impl NodeCaller {
                 }
             }
         }
-        Err(Status::unavailable(causes.join("; ")))
+        Err(Status::new(failure_code, causes.join("; ")))
     }
 
     /// Sends `proposal` to one of `targets` after another, until one returns an outcome. With

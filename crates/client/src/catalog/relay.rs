@@ -9,15 +9,16 @@ use futures::future::{BoxFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use walbroker_core::catalog::{Catalog, Proposal, RELAY_RING_COUNT};
-use walbroker_core::{Backoff, NodeId};
+use walbroker_core::{Backoff, CatalogVersion, NodeId};
 use walbroker_proto::Transport;
 use walbroker_proto::catalog::MAX_BULK_BYTES;
 use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
 use walbroker_remote_store::{
-    CatalogClient, CatalogCommitters, CatalogFollower, CommitOutcome, StoreSettings,
+    CatalogClient, CatalogCommitters, CatalogFollower, CommitOutcome, ForwardingError,
+    StoreSettings,
 };
 
-use super::calls::{NodeCaller, Target};
+use super::calls::{NodeCaller, Target, is_refusal};
 use super::link::{ChainLink, SILENCE_TIMEOUT, receive_update};
 
 /// How long a committer that has accepted a proposal may take, before the next one is asked.
@@ -82,26 +83,50 @@ struct Committers {
     store: String,
 }
 
+impl Committers {
+    /// An empty `store` selects that of the nodes.
+    async fn send_proposal(
+        &self,
+        catalog: &Catalog,
+        store: &str,
+        proposal: &Proposal,
+    ) -> Result<CommitOutcome, Status> {
+        let targets = Vec::from_iter(catalog.list_committers().into_iter().map(Target::from));
+        let destination = (catalog.get_cluster_id(), store);
+        (self.caller)
+            .send_proposal(&targets, destination, proposal, RESULT_TIMEOUT)
+            .await
+    }
+}
+
 impl CatalogCommitters for Committers {
     fn forward_proposal<'a>(
         &'a self,
         catalog: &'a Catalog,
         proposal: &'a Proposal,
-    ) -> BoxFuture<'a, Option<CommitOutcome>> {
+    ) -> BoxFuture<'a, Result<CommitOutcome, ForwardingError>> {
         Box::pin(async move {
-            let targets: Vec<_> = catalog
-                .list_committers()
-                .into_iter()
-                .map(Into::into)
-                .collect();
-            let destination = (catalog.get_cluster_id(), self.store.as_str());
-            (self.caller)
-                .send_proposal(&targets, destination, proposal, RESULT_TIMEOUT)
-                .await
-                .inspect_err(|status| {
-                    tracing::debug!(cause = status.message(), "committing directly")
-                })
-                .ok()
+            let result = self.send_proposal(catalog, &self.store, proposal).await;
+            result.map_err(|status| {
+                tracing::debug!(cause = status.message(), "committing directly");
+                match status.code() {
+                    tonic::Code::NotFound => ForwardingError::OtherStoreName,
+                    _ if is_refusal(&status) => ForwardingError::Refused,
+                    _ => ForwardingError::Unavailable,
+                }
+            })
+        })
+    }
+
+    fn commit_probe<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogVersion>> {
+        let probe = Proposal {
+            id: rand::random(),
+            base_version: catalog.get_version(),
+            ..Proposal::default()
+        };
+        Box::pin(async move {
+            let outcome = self.send_proposal(catalog, "", &probe).await.ok()?;
+            Some(outcome.get_version())
         })
     }
 }

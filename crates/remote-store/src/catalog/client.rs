@@ -259,6 +259,12 @@ impl CatalogClient {
         for attempt_count in 1.. {
             let (changes, version) = (plan_changes(&catalog)?, catalog.get_version());
             if catalog.plan_batch(changes.clone())?.is_empty() {
+                // An earlier attempt may have written the changes to a store that the nodes do not use.
+                if let Some(follower) = self.find_follower()
+                    && !follower.get_health().has_source
+                {
+                    follower.require_head_on_nodes().await?;
+                }
                 break;
             }
             let proposal = Proposal {

@@ -10,6 +10,7 @@ use walbroker_core::catalog::{MAX_CHANGES_PER_COMMIT, Proposal};
 
 use super::chain::CREATE_RETRY_DELAYS_MS;
 use super::follower::CatalogFollower;
+use super::remote::ForwardingError;
 use crate::StoreError;
 
 /// How long a commit competes with other processes.
@@ -26,17 +27,32 @@ impl CatalogFollower {
         let mut retry_delays = CREATE_RETRY_DELAYS_MS
             .into_iter()
             .map(Duration::from_millis);
+        let mut is_refused = false;
         for attempt_count in 1.. {
-            if let Some(committers) = self.committers.get()
-                && let Some(outcome) = committers
+            if let Some(committers) = self.committers.get() {
+                match committers
                     .forward_proposal(&self.get_head(), &proposal)
                     .await
-            {
-                self.follow_outcome(&outcome).await?;
-                return Ok(outcome);
+                {
+                    Ok(outcome) => {
+                        self.follow_outcome(&outcome).await?;
+                        return Ok(outcome);
+                    }
+                    Err(ForwardingError::Unavailable) => {}
+                    // A node's own batches are cross-checked.
+                    Err(_) if is_refused || self.get_node().is_some() => {}
+                    Err(cause) => {
+                        is_refused = true;
+                        self.check_store_after_refusal(cause).await?;
+                    }
+                }
             }
             let attempt_start = Instant::now();
             let delay = match self.attempt_commit(proposal.clone()).await {
+                // A complete copy passes the earlier check if the nodes have committed no probe.
+                Ok(Some(outcome)) if is_refused => {
+                    return self.require_head_on_nodes().await.map(|()| outcome);
+                }
                 Ok(Some(outcome)) => return Ok(outcome),
                 Ok(None) if Instant::now() > deadline => {
                     return Err(StoreError::Contention { attempt_count });

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -60,7 +60,7 @@ pub struct CatalogFollower {
     /// Signals that the store's next batch does not follow the head.
     pub(super) fork_notification: Notify,
     pub(super) committers: OnceLock<Box<dyn CatalogCommitters>>,
-    version_source: OnceLock<Box<dyn CatalogVersionSource>>,
+    pub(super) version_source: OnceLock<Box<dyn CatalogVersionSource>>,
 }
 
 impl CatalogFollower {
@@ -238,30 +238,6 @@ impl CatalogFollower {
     /// share the reads of the store, so any client may cause it.
     pub fn confirm_head(&self) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
         self.start_confirmation(false)
-    }
-
-    /// Like [`Self::confirm_head`], but also fails if a node has a version that the store denies.
-    /// Returns false if the cluster has nodes and none has answered.
-    pub(super) async fn confirm_head_with_nodes(&self) -> Result<bool, StoreError> {
-        // A confirmation already waits for the versions of the relay's sources.
-        let Some(source) = (self.version_source.get()).filter(|_| !self.get_health().has_source)
-        else {
-            return self.confirm_head().await.map(|()| true);
-        };
-        let head = self.get_head();
-        let ((), version) =
-            tokio::try_join!(self.confirm_head(), source.find_version(&head).map(Ok))?;
-        let Some(version) = version else {
-            return Ok(head.iter_nodes().next().is_none());
-        };
-        self.wait_for_version(version).await.map_err(|error| {
-            StoreError::CatalogUnavailable(format!(
-                "a node has catalog version {version}, which the object store {} does not return. \
-                 Its answers are wrong, or it is an outdated copy or restored from a backup ({error})",
-                self.store.get_location()
-            ))
-        })?;
-        Ok(true)
     }
 
     pub(super) fn start_confirmation(

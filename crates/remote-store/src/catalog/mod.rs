@@ -11,6 +11,7 @@ mod deletion_log;
 mod driver;
 mod follower;
 mod format;
+mod node_comparison;
 mod operations;
 mod recovery;
 mod reload;
@@ -23,6 +24,8 @@ pub use client::CatalogClient;
 pub use follower::CatalogFollower;
 pub use format::{decode_batch, encode_batch};
 pub use recovery::{read_cached_catalog, write_cached_catalog};
-pub use remote::{CatalogCommitters, CatalogNodes, CatalogQuery, CatalogVersionSource};
+pub use remote::{
+    CatalogCommitters, CatalogNodes, CatalogQuery, CatalogVersionSource, ForwardingError,
+};
 pub use walbroker_core::catalog::MAX_CHANGES_PER_COMMIT;
 pub use walbroker_core::catalog::chain::CommitOutcome;

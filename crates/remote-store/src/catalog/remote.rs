@@ -2,27 +2,48 @@
 
 use futures::future::BoxFuture;
 use walbroker_core::catalog::chain::CommitOutcome;
-use walbroker_core::catalog::{Catalog, Proposal};
+use walbroker_core::catalog::{Catalog, CatalogPosition, Proposal};
 use walbroker_core::{CatalogVersion, TimelineId};
 
 use crate::StoreError;
 
+/// Why no committer has returned an outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ForwardingError {
+    /// A committer has another store name, which may be another spelling of the same store.
+    OtherStoreName,
+    /// A committer has found the proposal invalid for its catalog.
+    Refused,
+    Unavailable,
+}
+
 /// The nodes that commit on behalf of a process that also has the store.
 pub trait CatalogCommitters: Send + Sync {
-    /// Asks each committer of `catalog` at most once. After `None`, the caller commits by itself,
+    /// Asks each committer of `catalog` at most once. After an error, the caller commits by itself,
     /// which also yields the exact error of an invalid proposal.
     fn forward_proposal<'a>(
         &'a self,
         catalog: &'a Catalog,
         proposal: &'a Proposal,
-    ) -> BoxFuture<'a, Option<CommitOutcome>>;
+    ) -> BoxFuture<'a, Result<CommitOutcome, ForwardingError>>;
+
+    /// Has the nodes commit a proposal without changes to their store, whatever its name, and returns
+    /// their version. They store a batch for it, as for every proposal.
+    fn commit_probe<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogVersion>>;
 }
 
 /// The nodes, for a client that has the store. A store that denies a batch in GETs and listings
 /// alike cannot be told from one without it, but a node may have that batch.
 pub trait CatalogVersionSource: Send + Sync {
-    /// Returns the version of some node of `catalog`, or `None` if none answers.
-    fn find_version<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogVersion>>;
+    /// Returns the position of some node of `catalog`, or `None` if none answers.
+    fn find_position<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogPosition>>;
+
+    /// Like [`Self::find_position`], but the nodes read their store. A version below that of `catalog`
+    /// is the end of that store's chain, and means that no other node has reached `catalog` in time.
+    fn find_latest_position<'a>(
+        &'a self,
+        catalog: &'a Catalog,
+    ) -> BoxFuture<'a, Option<CatalogPosition>>;
 }
 
 /// What a client without the store waits for.

@@ -276,11 +276,19 @@ async fn change_to_a_copy_of_the_store_does_not_reach_the_running_cluster() {
     command.arg(&copy);
     expect_success(command, b"").await;
     let settings = ClientSettings::new(StoreSettings::from_directory(copy));
-    let specs = create_timelines(&Client::connect(&settings).await.unwrap(), 1, 1 << 20).await;
+    let (client, request) = (
+        Client::connect(&settings).await.unwrap(),
+        TimelineRequest::new(1.into()),
+    );
+    let result = client
+        .get_catalog_client()
+        .create_timelines(&[request])
+        .await;
+    assert!(result.unwrap_err().to_string().contains("copy"));
     let result = cluster
         .connect_client()
         .await
-        .find_timeline(specs[0].id)
+        .find_timeline(request.id)
         .await;
     assert!(matches!(
         result,

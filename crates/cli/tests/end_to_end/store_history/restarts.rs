@@ -148,7 +148,7 @@ async fn empty_disk_counts_as_unverified_while_it_waits_in_its_start() {
     node.kill_process().unwrap();
 }
 
-fn count_batches(store: &Path) -> usize {
+pub(super) fn count_batches(store: &Path) -> usize {
     std::fs::read_dir(store.join("catalog/batches"))
         .unwrap()
         .count()
