@@ -95,6 +95,37 @@ async fn data_of_every_release_is_readable() {
     }
 }
 
+#[tokio::test]
+async fn restored_store_is_recovered_from_disks_that_only_the_previous_release_has_used() {
+    let (mut cluster, directory) = create_cluster().await;
+    fs::remove_dir_all(directory.join("store")).unwrap();
+    let archive = format!("{FIXTURE_DIRECTORY}/0.4.0.tar.gz");
+    run_tar(&directory, &["-xzf", &archive]).await;
+    let catalog = (cluster.connect_client().await.get_catalog_client()).get_catalog();
+    // The backup ends at the catalog's snapshot, which precedes the second timeline.
+    let snapshot = list_files(directory.join("store/catalog/snapshots-v2")).remove(0);
+    for batch in list_files(directory.join("store/catalog/batches")) {
+        if batch.file_name() > snapshot.file_name() {
+            fs::remove_file(batch).unwrap();
+        }
+    }
+    fs::remove_dir_all(directory.join("store/probes")).unwrap();
+    let restored = (cluster.connect_client().await.get_catalog_client()).get_catalog();
+    assert!(restored.get_timeline(2.into()).is_none());
+
+    for node in LOG_NODES.repeat(2) {
+        let mut command = cluster.get_node(NodeName::LogNode(node)).build_command();
+        command.arg("--recover-store");
+        expect_success(command, b"").await;
+    }
+    let client = cluster.connect_client().await;
+    register_addresses(&cluster, &client).await;
+    cluster.start_nodes().await.unwrap();
+    for spec in catalog.iter_timelines() {
+        verify_timeline(&client, &directory, spec.id).await;
+    }
+}
+
 /// A node replaces an unreadable cache from the store, so this opens one beside an empty store.
 /// The refusal of that store names the version that was decoded from the cache.
 async fn verify_catalog_cache(cluster: &TestCluster, expected_version: CatalogVersion) {
