@@ -76,15 +76,15 @@ async fn data_of_every_release_is_readable() {
         let (mut cluster, directory) = create_cluster().await;
         fs::remove_dir_all(directory.join("store")).unwrap();
         run_tar(&directory, &["-xzf", archive.to_str().unwrap()]).await;
-        let client = cluster.connect_client().await;
-        let catalog = client.get_catalog_client().get_catalog();
+        let catalog = (cluster.connect_client().await.get_catalog_client()).get_catalog();
         assert_eq!(
             2 * catalog.get_timeline_count(),
             list_files(directory.join("expected")).len()
         );
         verify_catalog_cache(&cluster, catalog.get_version()).await;
-        register_addresses(&cluster, &client).await;
+        register_addresses(&cluster).await;
         cluster.start_nodes().await.unwrap();
+        let client = cluster.connect_client().await;
         for spec in catalog.iter_timelines() {
             verify_timeline(&client, &directory, spec.id).await;
         }
@@ -118,9 +118,9 @@ async fn restored_store_is_recovered_from_disks_that_only_the_previous_release_h
         command.arg("--recover-store");
         expect_success(command, b"").await;
     }
-    let client = cluster.connect_client().await;
-    register_addresses(&cluster, &client).await;
+    register_addresses(&cluster).await;
     cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
     for spec in catalog.iter_timelines() {
         verify_timeline(&client, &directory, spec.id).await;
     }
@@ -144,9 +144,11 @@ async fn verify_catalog_cache(cluster: &TestCluster, expected_version: CatalogVe
     );
 }
 
-/// Replaces the archived addresses, whose ports may now belong to other processes.
-async fn register_addresses(cluster: &TestCluster, client: &Client) {
-    let catalog = client.get_catalog_client();
+/// Replaces the archived addresses, whose ports may now belong to other processes. Those can be nodes
+/// of the same archive, so this client calls no node.
+async fn register_addresses(cluster: &TestCluster) {
+    let store = RemoteStore::open(&cluster.get_store_settings()).unwrap();
+    let catalog = (CatalogClient::open(store, CatalogScope::All, None).await).unwrap();
     for node in cluster.iter_nodes() {
         if let Some(id) = node.name.get_node_id() {
             let registration = NodeRegistration {
