@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
+use super::log_versions::LogVersions;
 use super::metadata::TailExtent;
 use super::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
 use super::replica_table::ReplicaIndex;
@@ -31,8 +32,8 @@ pub(super) struct Log {
     /// What `flush_lsn` becomes when the batches before `batch` are durable.
     sealed_lsn: Lsn,
     end_lsn: Lsn,
-    /// Changes whenever uncommitted bytes may have been replaced.
-    version: u64,
+    /// The version changes with the history, and whenever uncommitted bytes may have been replaced.
+    versions: LogVersions,
     /// The newest batch that changes this replica.
     batch: BatchNumber,
     /// Where the last acknowledgement waits among the outputs of its batch.
@@ -71,7 +72,7 @@ impl Log {
             flush_lsn: range.end,
             sealed_lsn: range.end,
             end_lsn: range.end,
-            version: context.allocate_id(),
+            versions: LogVersions::new(context.allocate_id()),
             batch: BatchNumber::default(),
             acknowledgement_position: 0,
             is_stored,
@@ -98,7 +99,13 @@ impl Log {
     }
 
     pub(super) fn get_version(&self) -> u64 {
-        self.version
+        self.versions.get_current()
+    }
+
+    /// Returns the prefix of `data`, which `version` had at `lsn`, that the log still has.
+    pub(super) fn select_unchanged_prefix(&self, version: u64, lsn: Lsn, data: &Bytes) -> Bytes {
+        let byte_count = self.versions.find_unchanged_lsn(version) - lsn;
+        data.slice(..byte_count.min(data.len() as u64) as usize)
     }
 
     pub(super) fn get_extents(&self) -> &[TailExtent] {
@@ -182,7 +189,12 @@ impl Log {
 
     /// Invalidates the uncommitted bytes of the reads in flight.
     pub(super) fn change_version(&mut self, context: &mut Context) {
-        self.version = context.allocate_id();
+        self.versions = LogVersions::new(context.allocate_id());
+    }
+
+    /// Notes a new history, which keeps the bytes that [`Self::discard_suffix`] does not drop.
+    pub(super) fn record_new_history(&mut self, context: &mut Context) {
+        self.versions.advance_version(context.allocate_id());
     }
 
     /// Invalidates the cached bytes, and the uncommitted ones of the reads in flight.
@@ -194,6 +206,8 @@ impl Log {
     pub(super) fn discard_suffix(&mut self, context: &mut Context, lsn: Lsn) {
         let timeline = self.timeline;
         self.queue_write(context, WriteOperation::Truncate { timeline, lsn });
+        self.versions.record_truncation(context.allocate_id(), lsn);
+        (context.cache).discard_suffix(context.now, &mut self.cache_cursor, lsn);
         self.invalidate_suffix(lsn);
         if (self.offloaded_checksum.take_if(|it| it.end_lsn > lsn)).is_some() {
             self.save_metadata(context);
@@ -214,6 +228,7 @@ impl Log {
         self.queue_write(context, WriteOperation::Reset { timeline, lsn });
         self.release_extents(context, Lsn(u64::MAX));
         self.invalidate_suffix(lsn);
+        self.invalidate_cache(context);
         (self.start_lsn, self.offloaded_checksum) = (lsn, None);
         self.save_metadata(context);
     }
@@ -284,6 +299,15 @@ impl Log {
         context.cache.read_prefix(self.cache_cursor, range)
     }
 
+    /// Ends `range` where the appends since a restart begin, while all of those are in memory. Once
+    /// they are being evicted, a reader that stopped at the first cached byte would never pass it.
+    pub(super) fn exclude_cached_suffix(&self, context: &Context, range: Range<Lsn>) -> Range<Lsn> {
+        match context.cache.find_initial_lsn(self.cache_cursor) {
+            Some(lsn) if range.start < lsn => range.start..range.end.min(lsn),
+            _ => range,
+        }
+    }
+
     /// Locates each byte of `range`, which ends at or below `flush_lsn`.
     pub(super) fn plan_read(&self, segment_size: SegmentSize, range: Range<Lsn>) -> ReadPlan {
         let (mut lsn, mut parts) = (range.start, Vec::new());
@@ -343,6 +367,5 @@ impl Log {
         self.flush_lsn = self.flush_lsn.min(lsn);
         self.sealed_lsn = self.sealed_lsn.min(lsn);
         self.end_lsn = lsn;
-        self.cache_cursor = CacheCursor::default();
     }
 }

@@ -16,6 +16,7 @@ mod fetches;
 mod health;
 mod inspection;
 mod log;
+mod log_versions;
 mod metadata;
 mod observations;
 mod offload;

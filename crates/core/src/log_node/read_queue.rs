@@ -35,8 +35,8 @@ pub(super) enum ReadPurpose {
     Client {
         request_id: u64,
     },
-    /// A fetch reads uncommitted bytes, which are valid only while the replica's log version is
-    /// unchanged.
+    /// A fetch reads uncommitted bytes, which are valid only as far as the log has kept those of
+    /// `log_version`.
     Fetch {
         log_version: u64,
         held_lsn: Lsn,

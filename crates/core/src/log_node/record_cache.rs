@@ -77,6 +77,18 @@ impl RecordCache {
         cursor.group_entry_count += 1;
     }
 
+    /// Forgets the bytes of `cursor` from `lsn`. A copy of the last entry below it ends at `lsn`.
+    pub(super) fn discard_suffix(&mut self, now: Instant, cursor: &mut CacheCursor, lsn: Lsn) {
+        let previous_cursor = std::mem::take(cursor);
+        if let Some(last_lsn) = lsn.0.checked_sub(1)
+            && let Some(entry) = self.find_entry(previous_cursor, Lsn(last_lsn))
+        {
+            (cursor.last, cursor.group_entry_count) = (entry.previous, GROUP_ENTRY_COUNT);
+            let data = entry.data.slice(..(lsn - entry.lsn) as usize);
+            self.push_chunk(now, cursor, entry.lsn, data);
+        }
+    }
+
     /// Drops the oldest entries until the rest are within `max_bytes` and `max_age`.
     pub(super) fn evict_entries(&mut self, now: Instant, max_bytes: u64, max_age: Duration) {
         while let Some(entry) = (self.entries)
@@ -92,6 +104,20 @@ impl RecordCache {
 
     pub(super) fn contains_lsn(&self, cursor: CacheCursor, lsn: Lsn) -> bool {
         self.find_entry(cursor, lsn).is_some()
+    }
+
+    /// Returns the LSN of the first entry that `cursor` ever had, unless that is evicted.
+    pub(super) fn find_initial_lsn(&self, cursor: CacheCursor) -> Option<Lsn> {
+        let mut entry = self.get_entry(cursor.last)?;
+        while entry.previous != EntryNumber::default() {
+            let has_group = entry.group_end != EntryNumber::default();
+            entry = self.get_entry(if has_group {
+                entry.group_end
+            } else {
+                entry.previous
+            })?;
+        }
+        Some(entry.lsn)
     }
 
     /// Returns a non-empty prefix of the non-empty `range`, if its first byte is cached.
@@ -145,6 +171,30 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn truncation_keeps_exactly_the_bytes_below_it(
+            steps in prop::collection::vec((1..9_usize, 0..4000_usize), 1..1500),
+        ) {
+            let (mut cache, mut cursor) = (RecordCache::default(), CacheCursor::default());
+            let mut log = Vec::new();
+            for (number, (length, dropped_bytes)) in steps.into_iter().enumerate() {
+                let data = vec![number as u8; length];
+                cache.push_chunk(Instant::ZERO, &mut cursor, Lsn(log.len() as u64), data.clone().into());
+                log.extend(data);
+                if dropped_bytes < 100 {
+                    log.truncate(log.len().saturating_sub(dropped_bytes));
+                    cache.discard_suffix(Instant::ZERO, &mut cursor, Lsn(log.len() as u64));
+                }
+            }
+            for start in (0..log.len()).step_by(37).chain([log.len()]) {
+                let actual = cache.read_prefix(cursor, Lsn(start as u64)..Lsn(u64::MAX));
+                prop_assert_eq!(actual.as_deref(), Some(&log[start..]).filter(|it| !it.is_empty()));
+            }
+            prop_assert_eq!(cache.find_initial_lsn(cursor), (!log.is_empty()).then_some(Lsn(0)));
+            cache.evict_entries(Instant::ZERO, 0, Duration::ZERO);
+            prop_assert_eq!(cache.find_initial_lsn(cursor), None);
+        }
+
         #[test]
         fn reads_return_exactly_the_retained_bytes_of_their_replica(
             appends in prop::collection::vec((0..2_usize, 1..9_usize), 1..1500),

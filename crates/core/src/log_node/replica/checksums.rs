@@ -153,7 +153,9 @@ impl PeerContent {
         self.matched_range = self.matched_range.start.min(lsn)..self.matched_range.end.min(lsn);
         self.diverged_lsn = self.diverged_lsn.min(lsn);
         for PendingChecksum { actual, .. } in &mut self.pending {
-            *actual = RangeChecksum::new(actual.start_lsn, actual.start_checksum);
+            if actual.end_lsn > lsn {
+                *actual = RangeChecksum::new(actual.start_lsn, actual.start_checksum);
+            }
         }
     }
 }
@@ -193,7 +195,7 @@ impl Replica {
                 {
                     let Some(data) = log.read_cached(context, lsn..range.end) else {
                         if (uncached_range.as_ref()).is_none_or(|first| lsn < first.start) {
-                            uncached_range = Some(lsn..log.get_flush_lsn());
+                            uncached_range = Some(lsn..range.end.min(log.get_flush_lsn()));
                         }
                         return true;
                     };
@@ -222,6 +224,7 @@ impl Replica {
         });
         self.accept_content(lsn.max(committed_lsn));
         if let Some(range) = uncached_range {
+            let range = self.log.exclude_cached_suffix(context, range);
             self.request_local_read(context, range);
         }
     }

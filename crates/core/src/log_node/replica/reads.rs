@@ -63,7 +63,7 @@ impl Replica {
             .find_match_lsn(fetch.commit_lsn, fetch.end_lsn, history)
             .max(self.get_trimmed_lsn());
         let range = self.limit_range(
-            lsn..self.log.get_flush_lsn(),
+            (self.log).exclude_cached_suffix(context, lsn..self.log.get_flush_lsn()),
             if is_useful { fetch.max_bytes.into() } else { 0 },
         );
         self.start_read(
@@ -257,23 +257,27 @@ impl Replica {
                 context.send_reply(read.session, read.timeline, ReplyBody::Read(reply));
             }
             ReadPurpose::Forward { log_version, peer } => {
-                if log_version == self.log.get_version() {
+                let data = (self.log).select_unchanged_prefix(log_version, read.range.start, &data);
+                // Even an empty checksum acknowledges the bytes before it, which may be truncated.
+                if log_version == self.log.get_version() || !data.is_empty() {
                     self.forward_acknowledgement(context, &read, peer, &data);
                 }
             }
             ReadPurpose::Checksum { log_version } => {
-                let is_current = log_version == self.log.get_version();
-                let data = if is_current { &data[..] } else { &[] };
-                self.handle_checksum_read(context, read.range.start, data);
+                let data = (self.log).select_unchanged_prefix(log_version, read.range.start, &data);
+                self.handle_checksum_read(context, read.range.start, &data);
             }
             ReadPurpose::Fetch {
                 log_version,
                 held_lsn,
             } => {
-                let mut data = if log_version == self.log.get_version() {
-                    data
-                } else {
-                    Bytes::new()
+                // The bytes that remain belong to the log of the history in the reply. The peer
+                // adopts that history first, and ignores them unless its log then reaches them.
+                let mut data =
+                    (self.log).select_unchanged_prefix(log_version, read.range.start, &data);
+                let held_lsn = match log_version == self.log.get_version() {
+                    true => held_lsn,
+                    false => Lsn(0),
                 };
                 let mut checksum = RangeChecksum::new(read.range.start, 0);
                 let held_bytes = (held_lsn - read.range.start).min(data.len() as u64);

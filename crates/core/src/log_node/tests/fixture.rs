@@ -27,6 +27,8 @@ pub(super) struct Cluster {
     pub(super) nodes: [LogNode; 3],
     /// The nodes whose writes do not complete.
     pub(super) held_syncs: BTreeSet<NodeId>,
+    /// The reads of these nodes, which only a test completes.
+    pub(super) held_reads: BTreeMap<NodeId, Vec<(TaskId, ReadPlan)>>,
     pub(super) events: Vec<(NodeId, Event)>,
     /// The requested [`Action::FindSegmentsEnd`], which only a test completes.
     pub(super) store_checks: Vec<(NodeId, TimelineId)>,
@@ -72,6 +74,7 @@ impl Cluster {
             nodes: NODES.map(|node| start_node(Instant::ZERO, &mut catalog, node)),
             catalog,
             held_syncs: BTreeSet::new(),
+            held_reads: BTreeMap::new(),
             events: Vec::new(),
             store_checks: Vec::new(),
             isolated_nodes: BTreeSet::new(),
@@ -253,6 +256,9 @@ impl Cluster {
             process.poll_write_batch();
             if let Some(action) = process.poll_action() {
                 match action {
+                    Action::Read { task, plan } if self.held_reads.contains_key(&node) => {
+                        self.held_reads.entry(node).or_default().push((task, plan))
+                    }
                     Action::Read { task, plan } => {
                         let result = Ok(vec![0; plan.get_byte_count() as usize].into());
                         process.handle_completion(now, Completion::Read { task, result });

@@ -14,6 +14,7 @@ mod impersonation;
 mod read_pipelining;
 mod signed_votes;
 mod silent_writer;
+mod slow_reads;
 mod slow_writes;
 mod states;
 mod store_checks;
