@@ -3,14 +3,14 @@
 mod detached;
 mod segments;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{Mutex, OnceCell, Semaphore};
+use tokio::sync::{Mutex, Semaphore};
 use walbroker_core::catalog::{AdmissionChange, Catalog, Change};
 use walbroker_core::log_node::{Completion, NodeIdentity, ReadPart, ReadPlan, TaskId};
 use walbroker_core::protocol::RangeChecksum;
@@ -21,7 +21,7 @@ use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, DetachedFiles, DigestFile, RemoteStore, StoreError};
 use walbroker_service::ObjectVerifier;
 
-use crate::offloaded_logs::read_offloaded_ends;
+use crate::offloaded_logs::OffloadedEnds;
 use crate::peer_reader::{PeerReader, read_from_peers};
 use crate::read_ahead::PrefetchedBlocks;
 use crate::segment_reader::SegmentReader;
@@ -78,7 +78,7 @@ pub(crate) struct Storage {
     deleting_tails: Arc<Mutex<BTreeSet<TailId>>>,
     /// The tail objects of which a read has failed its checksum.
     corrupt_tails: Arc<Mutex<BTreeSet<TailId>>>,
-    offloaded_ends: Arc<OnceCell<BTreeMap<TimelineId, Lsn>>>,
+    offloaded_ends: Arc<OffloadedEnds>,
 }
 
 impl Storage {
@@ -253,11 +253,15 @@ impl Storage {
         segment_size: SegmentSize,
         start_lsn: Lsn,
     ) -> Completion {
+        let mut members = vec![self.node];
+        if let Some(spec) = self.catalog.get_catalog().get_timeline(timeline) {
+            members.extend(spec.membership.iter_peers(self.node));
+        }
         let search = async {
-            let read_ends = || read_offloaded_ends(&self.remote, self.node, self.generation);
-            let offloaded_ends = self.offloaded_ends.get_or_try_init(read_ends).await?;
+            let search = (self.offloaded_ends).find_end_lsn(&self.remote, timeline, members);
+            let offloaded_lsn = search.await?;
             let search = (self.remote).find_segments_end(timeline, segment_size, start_lsn);
-            Ok::<_, StoreError>(search.await?.max(offloaded_ends.get(&timeline).copied()))
+            Ok::<_, StoreError>(search.await?.max(offloaded_lsn))
         };
         let end_lsn = (search.await)
             .inspect_err(|error| tracing::warn!(%timeline, %error, "segment listing failed"))

@@ -159,13 +159,26 @@ async fn loss_of_every_disk_stops_only_the_timelines_with_stored_segments() {
 
 #[tokio::test]
 async fn loss_of_every_disk_stops_a_timeline_with_an_offloaded_tail() {
+    expect_stop_with_offloaded_tail(&NODES).await;
+}
+
+#[tokio::test]
+async fn loss_of_every_disk_stops_a_timeline_that_one_replica_has_offloaded() {
+    expect_stop_with_offloaded_tail(&NODES[..1]).await;
+}
+
+async fn expect_stop_with_offloaded_tail(offloading_nodes: &[NodeId]) {
     let mut cluster = create_cluster().await;
+    for &node in NODES.iter().filter(|it| !offloading_nodes.contains(it)) {
+        let arguments = &mut cluster.get_node_mut(NodeName::LogNode(node)).arguments;
+        *arguments.last_mut().unwrap() = "--disk-budget=256MiB".into();
+    }
     cluster.start_nodes().await.unwrap();
     let client = cluster.connect_client().await;
     let offloaded = create_log(&client, ConsumerSpec::NONE, 1 << 20, 10_000).await;
     let empty = create_log(&client, ConsumerSpec::NONE, 1 << 20, 0).await;
     create_log(&client, ABSENT_CONSUMER, 32 << 20, FILLER_BYTES).await;
-    for node in NODES {
+    for &node in offloading_nodes {
         wait_until("the tail is offloaded", async || {
             fetch_metric(&cluster, node, "offloads_total").await > 0.0
         })
