@@ -11,7 +11,7 @@
 **The same mistake** reverted a drain, a shard assignment and a declared disk loss of the shorter chain. It was found by reading `plan_recovery`, and not run
 on processes. Nodes and shards now have change versions too. A declaration of the shorter chain is dropped if the other chain has a later admission or exclusion of that node.
 
-**Cost.** One version for each changed node and shard. If both chains have changed one entry, the higher version wins, which need not be the later change.
+**Cost.** One version for each changed node and shard. If both chains have changed one entry, their [order is unknown](bug-recovery-reverts-later-change-of-one-entry.md).
 
 **Tests.** `consumer_changes_of_both_chains_survive_whichever_is_longer`, `node_and_shard_changes_of_either_chain_survive_whichever_is_longer` and
 `admission_on_the_longer_chain_ends_a_declaration_of_the_shorter_one` in `core`.

@@ -289,7 +289,7 @@ impl Uploader {
                     Ok(SegmentOutcome::Skipped(_)) => {}
                     Ok(outcome) => recovery.record_segment(timeline, range, outcome),
                     Err(error) => {
-                        tracing::warn!(%timeline, %index, %error, "cannot upload a detached segment")
+                        tracing::error!(%timeline, %index, %error, "cannot upload a detached segment")
                     }
                 }
             }

@@ -1,6 +1,7 @@
 //! Copies of the store, a store that is restored from a backup, and the procedures for both.
 
 mod changed_copies;
+mod conflicting_changes;
 mod detachment;
 mod fleet_starts;
 mod late_clone;

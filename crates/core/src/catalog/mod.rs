@@ -50,6 +50,7 @@ pub use admission::{Admission, AdmissionChange};
 pub use archive::{ARCHIVE_BLOCK_ID_COUNT, Archival, MAX_TOMBSTONE_COUNT, TombstoneArchive};
 pub use batch::{Batch, BatchError, BatchExtension, BatchTrailer};
 pub use change::{Change, SHARDS_PER_PAGE_SERVER};
+pub use change_order::CatalogEntry;
 pub use error::CatalogError;
 pub use extension::{ExtensionChanges, MapChanges};
 pub use followers::{FollowerChange, FollowerTable, ShardServers};

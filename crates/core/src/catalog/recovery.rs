@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use super::{Batch, Catalog, ConsumerSpec, NodeSpec, NodeState, TimelineSpec};
 use crate::progress::NodeRole;
-use crate::{CatalogVersion, NodeId, TimelineId};
+use crate::{CatalogVersion, NodeId};
 
 impl Catalog {
     /// Returns the version, less what the batches of a recovery at the chain's end have added to it.
@@ -72,6 +72,13 @@ impl Catalog {
                 Some(Ordering::Less) => next.copy_node_state(self, node.id, !is_later),
                 Some(Ordering::Equal) | None => {}
             }
+            // A draining node keeps serving, whereas a declared loss can shorten a log.
+            if self.has_conflicting_state(node)
+                && self.has_forked_change(known, |it| &it.node_versions, node.id)
+            {
+                next.nodes[&node.id].state = NodeState::Draining;
+                next.extension.lost_disks.remove(&node.id);
+            }
         }
         for spec in known.iter_timelines() {
             if self.is_deleted(spec.id) {
@@ -99,7 +106,10 @@ impl Catalog {
         let restored = self.get_timeline(spec.id).unwrap_or(spec);
         let is_newer = (restored.membership.version, false) < (spec.membership.version, is_later);
         let base = if is_newer { spec } else { restored };
-        let consumer = match known.compare_changes(self, |it| &it.consumer_versions, spec.id) {
+        let is_forked = [spec.consumer, restored.consumer].contains(&ConsumerSpec::NONE)
+            && self.has_forked_change(known, |it| &it.consumer_versions, spec.id);
+        let order = known.compare_changes(self, |it| &it.consumer_versions, spec.id);
+        let consumer = match order.filter(|_| !is_forked) {
             Some(Ordering::Greater) => spec.consumer,
             Some(Ordering::Less) => restored.consumer,
             // Without a consumer, replicas trim at once.
@@ -108,16 +118,6 @@ impl Catalog {
             Some(Ordering::Equal) | None => base.consumer,
         };
         TimelineSpec { consumer, ..*base }
-    }
-
-    /// Returns the timelines for which [`Self::plan_recovery`] cannot tell the later of two consumers.
-    pub fn list_unordered_consumers(&self, known: &Self) -> Vec<TimelineId> {
-        let is_unordered = |spec: &&TimelineSpec| {
-            (self.get_timeline(spec.id)).is_some_and(|it| it.consumer != spec.consumer)
-                && (known.compare_changes(self, |it| &it.consumer_versions, spec.id)).is_none()
-        };
-        let specs = known.iter_timelines().filter(is_unordered);
-        specs.map(|spec| spec.id).collect()
     }
 
     /// Takes the state of `node` and the declaration of its loss from `source`, unless it is removed.
@@ -158,7 +158,8 @@ impl Catalog {
 mod tests {
     use crate::catalog::tests::{PAGE_SERVER, build_catalog, create_timelines};
     use crate::catalog::{
-        AdmissionChange, Batch, Catalog, Change, ConsumerSpec, NodeState, TimelineRequest,
+        AdmissionChange, Batch, Catalog, CatalogEntry, Change, ConsumerSpec, NodeState,
+        TimelineRequest,
     };
     use crate::{NodeId, ShardId};
 
@@ -320,7 +321,8 @@ mod tests {
                 commit_with_previous_release(&mut appended, build_consumer_change(node));
             }
             for latest in [load_snapshot_of_previous_release(&latest), appended] {
-                assert_eq!(outdated.list_unordered_consumers(&latest), [1.into()]);
+                let expected_entries = [CatalogEntry::Consumer(1.into())];
+                assert_eq!(outdated.list_unordered_entries(&latest), expected_entries);
                 for catalogs in [[&outdated, &latest], [&latest, &outdated]] {
                     let mut recovered = backup.clone();
                     for known in catalogs.iter().chain(&catalogs) {
@@ -430,6 +432,89 @@ mod tests {
             });
             assert_eq!(survivors, [true; 3], "{changed_index} {longer_index}");
         }
+    }
+
+    /// Lets the restored chain set a consumer, drain node 0 and assign shard 0, and then commit
+    /// `unrelated_count` batches. The lost one has other values at a higher version, or an equal one.
+    /// Returns whether each change of the restored chain survives.
+    fn find_surviving_conflicts(is_lost_higher: bool, unrelated_count: usize) -> [bool; 3] {
+        let mut backup = build_catalog(3, 3, 3, 0);
+        let request = TimelineRequest {
+            consumer: Some(ConsumerSpec::External(NodeId(5000))),
+            ..TimelineRequest::new(1.into())
+        };
+        create_timelines(&mut backup, &[request]).unwrap();
+        let (node, shard) = (NodeId(0), ShardId(0));
+        let owners = [1, 2].map(|offset| NodeId(PAGE_SERVER.0 + offset));
+        let build_changes = |consumer, owner, states: &[NodeState]| {
+            let mut changes = build_consumer_change(consumer);
+            changes.push(Change::AssignShard { shard, owner });
+            changes.extend(
+                states
+                    .iter()
+                    .map(|&state| Change::SetNodeState { node, state }),
+            );
+            changes
+        };
+        let (mut recovered, mut lost) = (backup.clone(), backup.clone());
+        if is_lost_higher {
+            lost.apply_changes([]).unwrap();
+        }
+        let states = [NodeState::Draining, NodeState::Active];
+        (lost.apply_changes(build_changes(None, owners[0], &states))).unwrap();
+        (recovered.apply_changes(build_changes(Some(5002), owners[1], &states[..1]))).unwrap();
+        for _ in 0..unrelated_count {
+            recovered.apply_changes([]).unwrap();
+        }
+        let expected_entries = [
+            CatalogEntry::Consumer(1.into()),
+            CatalogEntry::NodeState(node),
+            CatalogEntry::ShardOwner(shard),
+        ];
+        assert_eq!(recovered.list_unordered_entries(&lost), expected_entries);
+        assert_eq!(backup.list_unordered_entries(&lost), []);
+        for known in [&backup, &lost, &backup, &lost] {
+            recover_from(&mut recovered, known);
+        }
+        assert!(recovered.plan_recovery(&lost).is_empty());
+        [
+            find_consumer(&recovered) == Some(5002),
+            recovered.get_node(node).unwrap().state == NodeState::Draining,
+            recovered.get_shard(shard).unwrap().owner == owners[1],
+        ]
+    }
+
+    #[test]
+    fn consumer_and_drain_survive_a_conflict_on_a_chain_that_is_known_to_have_forked() {
+        for (is_lost_higher, unrelated_count) in [(false, 0), (false, 3), (true, 1), (true, 3)] {
+            let survivors = find_surviving_conflicts(is_lost_higher, unrelated_count);
+            assert_eq!(
+                survivors[..2],
+                [true; 2],
+                "{is_lost_higher} {unrelated_count}"
+            );
+        }
+    }
+
+    #[test]
+    fn removal_of_a_consumer_survives_if_the_restored_chain_is_unchanged() {
+        let mut recovered = build_backup_with_consumer();
+        (recovered.apply_changes(build_consumer_change(Some(5001)))).unwrap();
+        let mut lost = recovered.clone();
+        lost.apply_changes(build_consumer_change(None)).unwrap();
+        for known in [&recovered.clone(), &lost, &lost] {
+            recover_from(&mut recovered, known);
+        }
+        assert_eq!(find_consumer(&recovered), None);
+    }
+
+    #[test]
+    fn known_issue_recovery_reverts_the_later_of_two_changes_of_one_entry() {
+        let survivors = [0, 3].map(|count| find_surviving_conflicts(true, count));
+        assert!(
+            survivors == [[false; 3], [true, true, false]],
+            "known issue no longer shows: the survivors are {survivors:?}; remove it from the README and invert this test"
+        );
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Extends a chain that was restored from a backup.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use walbroker_core::CatalogVersion;
@@ -21,12 +22,12 @@ pub async fn read_cached_catalog(directory: PathBuf, scope: CatalogScope) -> Opt
     run_blocking(move || {
         let catalog = open_cache(directory.clone(), scope).load_catalog()?;
         let mut deletions = read_deletions(&directory)
-            .inspect_err(|error| tracing::warn!(%error, "ignoring the catalog cache"))
+            .inspect_err(|error| tracing::error!(%error, "ignoring the catalog cache"))
             .ok()?;
         match read_archived_timelines(&directory) {
             Ok(timelines) => deletions.extend(timelines),
             // Every other log node has the same copy.
-            Err(error) => tracing::warn!(%error, "ignoring the copy of the tombstone archive"),
+            Err(error) => tracing::error!(%error, "ignoring the copy of the tombstone archive"),
         }
         Some(catalog.with_archived_tombstones(deletions))
     })
@@ -71,25 +72,28 @@ impl RemoteStore {
             true => known.clone(),
             false => known.to_ancestor(&catalog),
         };
-        for timeline in catalog.list_unordered_consumers(known) {
-            tracing::warn!(
-                %timeline,
-                "version 0.4.0 has not recorded which of two consumers is the later one. Check the timeline's consumer after the recovery"
-            );
-        }
         let batches = self
             .list_objects(&format!("{CATALOG_PREFIX}batches/"))
             .await?;
         let versions =
             (batches.iter()).filter_map(|object| object.key.rsplit('/').next()?.parse().ok());
         let last_stored_version = versions.max().unwrap_or(version);
-        let mut is_merged = false;
+        let (mut is_merged, mut reported_entries) = (false, BTreeSet::new());
         loop {
             let mut batch = if is_merged {
                 let mut padding = catalog.plan_batch([])?;
                 padding.extension.content_version = Some(catalog.get_content_version());
                 padding
             } else {
+                // A concurrent run may have added the other candidate since the last attempt.
+                for entry in catalog.list_unordered_entries(known) {
+                    if reported_entries.insert(entry) {
+                        // The command's log filter hides warnings, and their rate is limited.
+                        tracing::error!(
+                            "the store and this disk differ in {entry}. Check it after the recovery: the order is unknown if version 0.4.0 has changed it, or if it has changed on the restored bucket"
+                        );
+                    }
+                }
                 let timelines = known.iter_timelines().map(|spec| spec.id);
                 let timelines = timelines.chain(known.iter_tombstones()).collect();
                 self.load_tombstones(&catalog, timelines)
