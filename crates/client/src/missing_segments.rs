@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 use tonic::Code;
 use tonic::transport::Channel;
-use walbroker_core::catalog::{Catalog, TimelineSpec};
+use walbroker_core::catalog::{Catalog, NodeState, TimelineSpec};
+use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::v1::FindMissingSegmentRequest;
 use walbroker_proto::v1::node_health_client::NodeHealthClient;
@@ -18,15 +21,17 @@ use crate::{LogReader, ReplicaStates};
 const MAX_PARALLEL_TIMELINE_COUNT: usize = 256;
 /// Covers a listing and the confirmation of an absence at the default `store_timeout`.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A silent node delays a scan this long if no node can check.
+const SUBSTITUTE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The result of [`find_missing_segments`].
 #[derive(Clone, Debug, Default)]
 pub(crate) struct MissingSegments {
     /// The timelines of which a store lacks a trimmed segment.
     pub(crate) incomplete_timelines: BTreeSet<TimelineId>,
-    /// The timelines that no member has checked, unless `unsupported_count` covers them.
+    /// The timelines that no node has checked, unless `unsupported_count` covers them.
     pub(crate) unchecked_timelines: BTreeSet<TimelineId>,
-    /// The number of timelines whose answering members all run version 0.4.0, which cannot check.
+    /// The number of timelines that were not checked because the answering nodes all run version 0.4.0.
     pub(crate) unsupported_count: usize,
 }
 
@@ -50,14 +55,20 @@ pub(crate) async fn find_missing_segments(
         unchecked_timelines: specs.iter().map(|spec| spec.id).collect(),
         ..MissingSegments::default()
     };
-    let channels = &BTreeMap::from_iter(catalog.iter_nodes().filter_map(|node| {
+    let log_nodes = (catalog.iter_nodes())
+        .filter(|node| node.role == NodeRole::LogNode && node.state != NodeState::Removed);
+    let channels = &BTreeMap::from_iter(log_nodes.filter_map(|node| {
         let channel = transport.create_lazy_channel(&node.address, Identity::LogNode(node.id));
         Some((node.id, channel.ok()?))
     }));
+    let substitute = &OnceCell::new();
     let mut outcomes = (reader.get_replica_states(specs))
-        .map(
-            |(spec, states)| async move { (spec.id, check_timeline(channels, spec, states).await) },
-        )
+        .map(|(spec, states)| async move {
+            (
+                spec.id,
+                check_timeline(channels, substitute, spec, states).await,
+            )
+        })
         .buffer_unordered(MAX_PARALLEL_TIMELINE_COUNT);
     let mut advance_time = Instant::now();
     while let Ok(Some((timeline, outcome))) = timeout(
@@ -78,8 +89,26 @@ pub(crate) async fn find_missing_segments(
     result
 }
 
+/// Returns the first node that answers `request`. Any node can, because it only lists the store.
+async fn find_substitute(
+    channels: &BTreeMap<NodeId, Channel>,
+    request: &FindMissingSegmentRequest,
+) -> Option<NodeHealthClient<Channel>> {
+    let calls = FuturesUnordered::from_iter(channels.values().map(async |channel| {
+        let mut node = NodeHealthClient::new(channel.clone());
+        let result = timeout(
+            SUBSTITUTE_TIMEOUT,
+            node.find_missing_segment(request.clone()),
+        )
+        .await;
+        matches!(result, Ok(Ok(_))).then_some(node)
+    }));
+    calls.filter_map(std::future::ready).next().await
+}
+
 async fn check_timeline(
     channels: &BTreeMap<NodeId, Channel>,
+    substitute: &OnceCell<Option<NodeHealthClient<Channel>>>,
     spec: TimelineSpec,
     states: ReplicaStates,
 ) -> CheckOutcome {
@@ -95,7 +124,7 @@ async fn check_timeline(
         start_index: spec.segment_size.get_index(spec.start_lsn).0,
         end_index: spec.segment_size.get_index(trimmed_lsn).0,
     };
-    let mut has_failed = members.is_empty();
+    let (mut has_failed, mut has_substitute) = (members.is_empty(), false);
     while let Some(member) = members.last_mut() {
         if request.start_index >= request.end_index {
             return CheckOutcome::Complete;
@@ -108,6 +137,10 @@ async fn check_timeline(
                 has_failed = true;
                 members.pop();
             }
+        }
+        if members.is_empty() && !std::mem::replace(&mut has_substitute, true) {
+            let search = substitute.get_or_init(|| find_substitute(channels, &request));
+            members.extend(search.await.clone());
         }
     }
     match has_failed {

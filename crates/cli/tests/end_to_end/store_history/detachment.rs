@@ -8,6 +8,7 @@ use tokio::net::unix::pipe;
 use walbroker_core::Replacement;
 use walbroker_core::catalog::{Change, ConsumerSpec};
 use walbroker_core::progress::Progress;
+use walbroker_harness::store_service::RequestMethod;
 
 use super::*;
 
@@ -530,4 +531,39 @@ async fn start_makes_a_used_data_directory_private() {
         directory.metadata().unwrap().permissions().mode() & 0o077,
         0
     );
+}
+
+#[tokio::test]
+async fn removal_asks_another_node_if_no_member_can_list_the_segments() {
+    let mut fixture = crate::catalog_service::fixture::Fixture::start(|settings| {
+        (settings.log_node_count, settings.page_server_count) = (5, 0);
+    })
+    .await;
+    let client = fixture.cluster.connect_client().await;
+    let request = TimelineRequest {
+        segment_size: SEGMENT_BYTES.try_into().unwrap(),
+        consumer: Some(ConsumerSpec::NONE),
+        members: Some([1, 2, 3].map(NodeId)),
+        ..TimelineRequest::new(1.into())
+    };
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&[request]).await.unwrap();
+    let mut log = Log {
+        timeline: request.id,
+        content: Vec::new(),
+    };
+    log.extend_to(&client, 2).await;
+    log.wait_for_segments(&client, true).await;
+    fixture.store.add_fault(FaultRule {
+        callers: LOG_NODES.map(|name| name.to_string()).into(),
+        key_prefix: format_segment_prefix(log.timeline),
+        methods: vec![RequestMethod::List],
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    let dead_node = fixture.cluster.get_node_mut(NodeName::LogNode(NodeId(5)));
+    dead_node.kill_process().unwrap();
+    (fixture
+        .cluster
+        .run_command(&["node", "remove", "5", "--stall-timeout=40s"]))
+    .await;
 }
