@@ -11,9 +11,9 @@ use walbroker_remote_store::StoreSettings;
 use walbroker_remote_store::get_max_request_count;
 use walbroker_service::{FleetSettings, NodeSettings};
 
-/// A PUT, and the reads of the three replicas. Uploads must wait in their own queue, where no
+/// A PUT, and one more for the reads that follow it. Uploads must wait in their own queue, where no
 /// timeout runs, and not for a connection.
-const REQUESTS_PER_UPLOAD: usize = 4;
+const REQUESTS_PER_UPLOAD: usize = 2;
 
 const MIN_DISK_BUDGET: ByteSize = ByteSize::mib(32);
 

@@ -142,7 +142,7 @@ async fn burst_of_uploads_leaves_store_connections_for_other_requests() {
             .count()
     });
     let max_count = parallel_counts.max().unwrap();
-    assert!(max_count <= 8, "a node sent {max_count} uploads at a time");
+    assert!(max_count <= 16, "a node sent {max_count} uploads at a time");
 }
 
 #[tokio::test]

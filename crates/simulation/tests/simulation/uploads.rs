@@ -58,6 +58,26 @@ fn known_issue_uploads_need_a_link_between_two_replicas() {
 }
 
 #[test]
+fn known_issue_burst_misses_the_upload_limit_with_few_parallel_uploads() {
+    let is_stored_in_time = |max_upload_count| {
+        let mut settings = SimulationSettings::default();
+        settings.log_node.max_upload_count = max_upload_count;
+        let mut simulation = start_scenario_with(settings);
+        simulation.impair_member_uploads(StoreFault::Latency(Duration::from_secs(2)));
+        let end_lsn = simulation.commit_bytes(60 * SEGMENT_BYTES);
+        simulation.run_seconds(30);
+        let is_stored = simulation.get_stored_lsn(TIMELINE) == end_lsn;
+        simulation.check_recovery();
+        is_stored
+    };
+    assert!(is_stored_in_time(256));
+    assert!(
+        !is_stored_in_time(1),
+        "known issue no longer shows: the burst is stored within 30 s; remove it from the README and invert this test"
+    );
+}
+
+#[test]
 fn lease_stays_through_an_idle_outage_and_a_store_outage() {
     let mut simulation = start_scenario(0);
     simulation.stop_node(MEMBERS[0], Shutdown::Crash);
