@@ -55,7 +55,7 @@ impl NodeServer {
                 node: registration.id.0,
                 process: rand::random(),
                 is_stalled: false,
-                is_starting: true,
+                is_starting: None,
             },
             is_stalled: Arc::default(),
             has_routes: Arc::default(),
@@ -216,7 +216,7 @@ impl node_server::Node for IdentityService {
         self.transport.get_identity(&request)?;
         Ok(Response::new(IdentifyProcessResponse {
             is_stalled: self.is_stalled.load(Relaxed),
-            is_starting: !self.has_routes.load(Relaxed),
+            is_starting: Some(!self.has_routes.load(Relaxed)),
             ..self.response
         }))
     }

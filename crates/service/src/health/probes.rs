@@ -19,11 +19,12 @@ const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const STORE_PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Checks that the node of `spec` serves at its address. Returns `channel`, or a new one if there
-/// is none.
+/// is none. A node that does not say whether it is starting passes if `accepts_unknown_state`.
 pub(super) async fn probe_node(
     transport: &Transport,
     spec: &NodeSpec,
     channel: Option<Channel>,
+    accepts_unknown_state: bool,
 ) -> anyhow::Result<Channel> {
     let identity = Identity::from_node(spec.role, spec.id);
     let channel = match channel {
@@ -40,16 +41,27 @@ pub(super) async fn probe_node(
         Ok(answer) if answer.get_ref().node != spec.id.0 => {
             anyhow::bail!("node {} answers there", answer.get_ref().node)
         }
-        Ok(answer) if answer.get_ref().is_starting => anyhow::bail!("it is still starting"),
+        Ok(answer)
+            if answer
+                .get_ref()
+                .is_starting
+                .unwrap_or(!accepts_unknown_state) =>
+        {
+            anyhow::bail!("it is still starting")
+        }
         Ok(_) => Ok(channel),
         Err(status) => anyhow::bail!("{}", status.message()),
     }
 }
 
 /// Probes all nodes of `roster` at once.
-pub async fn find_answering_nodes(transport: &Transport, roster: &Roster) -> BTreeSet<NodeId> {
+pub async fn find_answering_nodes(
+    transport: &Transport,
+    roster: &Roster,
+    accepts_unknown_state: bool,
+) -> BTreeSet<NodeId> {
     let probes = roster.nodes.iter().map(|entry| async move {
-        let probe = probe_node(transport, &entry.spec, None);
+        let probe = probe_node(transport, &entry.spec, None, accepts_unknown_state);
         matches!(timeout(NODE_PROBE_TIMEOUT, probe).await, Ok(Ok(_))).then_some(entry.spec.id)
     });
     join_all(probes).await.into_iter().flatten().collect()
@@ -67,5 +79,70 @@ pub(super) async fn probe_store(node: NodeId, catalog: CatalogClient) {
             true => STORE_PROBE_RETRY_INTERVAL,
             false => STORE_PROBE_INTERVAL,
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use tonic::{Request, Response, Status};
+    use walbroker_core::Generation;
+    use walbroker_core::catalog::NodeState;
+    use walbroker_core::progress::NodeRole;
+    use walbroker_proto::Routes;
+    use walbroker_proto::v1::node_server::{Node, NodeServer};
+    use walbroker_proto::v1::{IdentifyPeerRequest, IdentifyProcessResponse};
+
+    use super::*;
+
+    struct MockNode(Option<bool>);
+
+    #[tonic::async_trait]
+    impl Node for MockNode {
+        async fn identify_process(
+            &self,
+            _: Request<IdentifyProcessRequest>,
+        ) -> Result<Response<IdentifyProcessResponse>, Status> {
+            Ok(Response::new(IdentifyProcessResponse {
+                node: 1,
+                is_starting: self.0,
+                ..IdentifyProcessResponse::default()
+            }))
+        }
+
+        async fn identify_peer(
+            &self,
+            _: Request<IdentifyPeerRequest>,
+        ) -> Result<Response<IdentifyProcessResponse>, Status> {
+            Err(Status::unimplemented("no probe calls it"))
+        }
+    }
+
+    #[tokio::test]
+    async fn node_of_the_previous_release_passes_only_if_an_unknown_state_is_accepted() {
+        for (is_starting, expected) in [
+            (None, [false, true]),
+            (Some(true), [false, false]),
+            (Some(false), [true, true]),
+        ] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let spec = NodeSpec {
+                id: NodeId(1),
+                role: NodeRole::PageServer,
+                rack: String::new(),
+                address: listener.local_addr().unwrap().to_string(),
+                generation: Generation(1),
+                state: NodeState::Active,
+            };
+            let routes = Routes::new(NodeServer::new(MockNode(is_starting)));
+            tokio::spawn(async move {
+                (Transport::default().serve_routes(listener, routes, std::future::pending())).await
+            });
+            for (accepts_unknown_state, is_expected) in [false, true].into_iter().zip(expected) {
+                let result =
+                    probe_node(&Transport::default(), &spec, None, accepts_unknown_state).await;
+                assert_eq!(result.is_ok(), is_expected, "{is_starting:?}: {result:?}");
+            }
+        }
     }
 }
