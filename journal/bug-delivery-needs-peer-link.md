@@ -7,7 +7,7 @@
 **Cause.** A replica [no longer believes its writer](bug-false-commit-replaces-bytes.md). Without a peer, its inputs are the same for a true and a false commit.
 
 **Fix.** A replica that reaches no peer asks for their acknowledgements through its consumer and its writer. Request and answer are signed with the keys of the forwarded votes.
-The answer counts exactly as a direct one: with its checksum, and only up to the writer's announcement. Page servers forward, so writers of 0.4.0 need no change.
+The answer counts exactly as a direct one: with its checksum, and only up to the announcement of an [active writer](bug-unannounced-commit-needs-peer-link.md). Page servers forward, so writers of 0.4.0 need no change.
 
 **Cost.** Delivery pauses until the peer counts as silent, and then waits for each sweep of 250 ms: p99 was 0.17 to 0.24 s in one run. A replica that is cut from two working peers sends these requests too: up to four for each sweep with a new commit.
 

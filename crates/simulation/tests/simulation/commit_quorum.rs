@@ -512,6 +512,57 @@ fn rebooted_replica_completes_a_quorum_with_the_content_on_its_own_disk() {
     }
 }
 
+/// The second member shares 8 bytes with the third, and reboots without the later bytes, which are
+/// `suffixes` on the first and the third.
+fn reboot_behind_two_contents(seed: u64, suffixes: [&'static [u8]; 2]) -> Simulation {
+    println!("seed {seed}");
+    let [misled, rebooted, third] = MEMBERS;
+    let mut simulation = start_faulty_term(seed, Candidacy::Open);
+    simulation.expect_alarm(Alarm::SegmentMismatch);
+    for node in PAGE_SERVERS.into_iter().chain([WRITER]) {
+        simulation.stop_node(node, Shutdown::Crash);
+    }
+    cut_from_peers(&mut simulation, rebooted);
+    send_two_contents(&mut simulation, misled);
+    simulation.wait_until(1, |it| {
+        it.get_disk_range(rebooted, TIMELINE).end == Lsn(108)
+    });
+    simulation.stop_node(rebooted, Shutdown::PowerLoss);
+    for (node, data) in [misled, third].into_iter().zip(suffixes) {
+        simulation.send_faulty_request_to(node, TIMELINE, build_faulty_append(108, 108, data));
+    }
+    simulation.run_seconds(1);
+    // The restarts discard the delayed acknowledgements.
+    for node in [misled, third] {
+        simulation.restart_node(node, Shutdown::Crash);
+    }
+    reconnect_to_peers(&mut simulation, rebooted);
+    simulation.start_node(rebooted);
+    simulation
+}
+
+#[test]
+fn rebooted_replica_completes_a_quorum_after_it_copies_undisputed_bytes() {
+    static SUFFIX: [u8; 1 << 20] = [9; 1 << 20];
+    for seed in 0..14 {
+        let suffix = if seed < 10 { &SUFFIX[..4] } else { &SUFFIX };
+        let mut simulation = reboot_behind_two_contents(seed, [suffix; 2]);
+        simulation.wait_until(30, |it| get_commit_lsns(it).iter().all(|&lsn| lsn >= 108));
+        for node in MEMBERS {
+            assert_eq!(read_bytes(&mut simulation, node, 100), [7; 8]);
+        }
+    }
+}
+
+#[test]
+fn rebooted_replica_waits_if_its_own_and_its_copied_bytes_are_disputed() {
+    for seed in 0..10 {
+        let mut simulation = reboot_behind_two_contents(seed, [b"abcd", b"abcx"]);
+        simulation.run_seconds(30);
+        assert_eq!(get_commit_lsns(&simulation), [100; 3]);
+    }
+}
+
 #[test]
 fn range_commits_if_each_of_its_parts_has_another_quorum() {
     let mut simulation = start_faulty_term(0, Candidacy::Open);
@@ -642,6 +693,50 @@ fn replicas_without_a_link_deliver_after_restarts() {
             simulation.wait_until(10, |it| it.get_applied_lsn(TIMELINE) == Some(end_lsn));
         }
         simulation.check_recovery();
+    }
+}
+
+#[test]
+fn replicas_without_a_link_deliver_an_earlier_commit_after_both_restart() {
+    for seed in 0..10 {
+        let mut simulation = start_without_peer_link(seed);
+        for node in PAGE_SERVERS {
+            simulation.stop_node(node, Shutdown::Crash);
+        }
+        let end_lsn = simulation.commit_bytes(100);
+        simulation.stop_node(WRITER, Shutdown::Crash);
+        for &node in &MEMBERS[..2] {
+            simulation.run_seconds(8);
+            simulation.restart_node(node, Shutdown::Crash);
+        }
+        for node in PAGE_SERVERS {
+            simulation.start_node(node);
+        }
+        simulation.wait_until(20, |it| it.get_applied_lsn(TIMELINE) == Some(end_lsn));
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn replicas_without_a_link_or_a_writer_commit_only_the_bytes_that_both_hold() {
+    let contents: [&[u8]; 3] = [b"", b"abcd", b"xxxxxxxx"];
+    for (data, expected_lsn) in contents.into_iter().zip([100, 104, 100]) {
+        let mut simulation = start_faulty_term(0, Candidacy::Open);
+        simulation.expect_alarm(Alarm::SegmentMismatch);
+        simulation.run_seconds(2);
+        cut_from_peers(&mut simulation, MEMBERS[0]);
+        for (node, data) in MEMBERS.into_iter().zip([b"abcdefgh", data]) {
+            simulation.send_faulty_request_to(node, TIMELINE, build_faulty_append(100, 100, data));
+        }
+        simulation.wait_until(5, |it| {
+            [MEMBERS[0], MEMBERS[1]].map(|node| it.get_disk_range(node, TIMELINE).end)
+                == [Lsn(108), Lsn(100) + data.len() as u64]
+        });
+        simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+        simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+        simulation.run_seconds(30);
+        let commit_lsn = get_commit_lsns(&simulation).into_iter().max();
+        assert_eq!(commit_lsn, Some(expected_lsn));
     }
 }
 

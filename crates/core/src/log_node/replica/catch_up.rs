@@ -137,6 +137,7 @@ impl Replica {
                 it.log.get_version(),
                 it.acceptor.end_lsn,
                 it.get_peer_matched_lsn(donor),
+                it.find_copy_matched_lsn(donor),
             )
         };
         let before = get_progress(self);

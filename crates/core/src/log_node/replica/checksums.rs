@@ -8,6 +8,7 @@ use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest, checksum_combine};
 
 use super::Replica;
+use super::commit_quorum::MemberEvidence;
 use crate::log_node::SessionId;
 use crate::log_node::context::Context;
 use crate::log_node::read_queue::{PendingRead, ReadPurpose};
@@ -75,6 +76,8 @@ pub(super) struct PeerContent {
     matched_lsn: Lsn,
     /// Equal bytes above a range that has yet to be compared.
     matched_range: Range<Lsn>,
+    /// Equal bytes from the first that an unverified replica has copied. Its own may differ.
+    matched_copy_range: Range<Lsn>,
     /// The end of the last range with another content.
     diverged_lsn: Lsn,
     /// From the peer's last answer to a fetch.
@@ -141,6 +144,22 @@ impl PeerContent {
         }
     }
 
+    /// Extends the equal bytes from `start_lsn` by `range`, unless a gap separates them.
+    fn record_copy_match(&mut self, start_lsn: Lsn, range: &Range<Lsn>) {
+        let end_lsn = self.get_copy_matched_lsn(start_lsn);
+        if range.start <= end_lsn {
+            self.matched_copy_range = start_lsn..end_lsn.max(range.end);
+        }
+    }
+
+    /// Returns the end of the equal bytes from `start_lsn`.
+    fn get_copy_matched_lsn(&self, start_lsn: Lsn) -> Lsn {
+        self.get_matched_lsn(match self.matched_copy_range.contains(&start_lsn) {
+            true => self.matched_copy_range.end,
+            false => start_lsn,
+        })
+    }
+
     /// Returns whether a pending checksum covers `lsn` and ends at or below `max_end_lsn`.
     fn has_checksum(&self, lsn: Lsn, max_end_lsn: Lsn) -> bool {
         (self.pending.iter().map(|pending| pending.expected))
@@ -150,7 +169,9 @@ impl PeerContent {
     /// Forgets the comparisons of the replica's bytes from `lsn`.
     pub(super) fn discard_suffix(&mut self, lsn: Lsn) {
         self.matched_lsn = self.matched_lsn.min(lsn);
-        self.matched_range = self.matched_range.start.min(lsn)..self.matched_range.end.min(lsn);
+        for range in [&mut self.matched_range, &mut self.matched_copy_range] {
+            *range = range.start.min(lsn)..range.end.min(lsn);
+        }
         self.diverged_lsn = self.diverged_lsn.min(lsn);
         for PendingChecksum { actual, .. } in &mut self.pending {
             if actual.end_lsn > lsn {
@@ -163,6 +184,7 @@ impl PeerContent {
 impl Replica {
     /// Compares the pending checksums whose bytes the log has, and raises `quorum.matched_lsn`.
     pub(super) fn compare_checksums(&mut self, context: &mut Context) {
+        let doubtful_lsn = self.find_doubtful_lsn();
         let (quorum, log, acceptor) = (&mut self.quorum, &self.log, &self.acceptor);
         let (quorum_lsn, mut uncached_range) = (quorum.matched_lsn, None::<Range<Lsn>>);
         let (mut committed_lsn, segment_size) = (quorum_lsn, self.spec.segment_size);
@@ -205,7 +227,12 @@ impl Replica {
                     true if entry.is_committed && range.start <= quorum_lsn => {
                         committed_lsn = committed_lsn.max(range.end)
                     }
-                    true => content.record_match(quorum_lsn, range),
+                    true => {
+                        if let Some(start_lsn) = doubtful_lsn {
+                            content.record_copy_match(start_lsn, &range);
+                        }
+                        content.record_match(quorum_lsn, range)
+                    }
                     // The current term may have dropped the peer's bytes of an earlier one.
                     false if entry.term < acceptor.history.get_term() => {}
                     false => content.diverged_lsn = content.diverged_lsn.max(range.end),
@@ -291,15 +318,19 @@ impl Replica {
         let member = self.quorum.find_member(donor);
         // Unless the two form a quorum, the donor may have replaced equal bytes before its commit.
         let is_quorum = self.is_quorum_with_any_peer();
+        let needs_copy = self.has_uncompared_copy(donor) || self.is_copy_disputed(donor);
+        // A checksum that includes the replica's own differing bytes says nothing about the copied ones.
+        let copy_lsn = (self.find_copy_matched_lsn(donor))
+            .filter(|_| needs_copy && self.is_peer_diverged(donor));
         let lsn = match !is_quorum && member.is_some_and(|it| it.content.commit_lsn > quorum_lsn) {
             true => quorum_lsn,
-            false => self.get_peer_matched_lsn(donor),
+            false => copy_lsn.unwrap_or(self.get_peer_matched_lsn(donor)),
         };
         let is_pending = member.is_some_and(|it| it.content.has_checksum(lsn, end_lsn));
         // Another content must not block a reconciliation.
         let may_compare = !self.has_diverged_peer()
             || (self.reconciliation.as_ref()).is_none_or(|it| it.is_complete(&self.acceptor));
-        let is_needed = lsn < self.quorum.get_target_lsn() || self.has_uncompared_copy(donor);
+        let is_needed = lsn < self.quorum.get_target_lsn() || needs_copy;
         let is_postponed =
             self.is_verified() && member.is_some_and(|it| end_lsn < it.content.resume_lsn);
         match is_needed && !is_pending && may_compare && !is_postponed {
@@ -333,25 +364,42 @@ impl Replica {
     pub(super) fn has_uncompared_copy(&self, peer: NodeId) -> bool {
         let lsn =
             (self.reconciliation.as_ref()).and_then(|it| it.find_shared_lsn(&self.acceptor, peer));
-        (self.find_doubtful_lsn())
-            .is_some_and(|start_lsn| lsn > Some(start_lsn.max(self.get_peer_matched_lsn(peer))))
+        (self.find_copy_matched_lsn(peer)).is_some_and(|matched_lsn| lsn > Some(matched_lsn))
     }
 
     /// Returns whether a peer has another content for bytes that a lost disk may have held.
     pub(super) fn has_diverged_copy(&self) -> bool {
-        self.find_doubtful_lsn().is_some_and(|start_lsn| {
-            let lsn = start_lsn.max(self.quorum.matched_lsn);
-            (self.quorum.members.iter()).any(|it| it.content.diverged_lsn > lsn)
-        })
+        (self.quorum.members.iter().filter_map(|it| it.node)).any(|it| self.is_copy_disputed(it))
+    }
+
+    /// A mismatch of a range that also has a rebooted replica's own bytes counts until all copied
+    /// bytes have matched those of `peer`.
+    fn is_copy_disputed(&self, peer: NodeId) -> bool {
+        let (Some(start_lsn), Some(MemberEvidence { content, .. })) =
+            (self.find_doubtful_lsn(), self.quorum.find_member(peer))
+        else {
+            return false;
+        };
+        let is_own_mismatch = start_lsn > self.quorum.matched_lsn
+            && content.diverged_lsn <= content.get_copy_matched_lsn(start_lsn)
+            && !self.has_uncompared_copy(peer);
+        content.diverged_lsn > start_lsn && !is_own_mismatch
+    }
+
+    /// Returns the LSN up to which `peer` has the content that an unverified replica has copied.
+    pub(super) fn find_copy_matched_lsn(&self, peer: NodeId) -> Option<Lsn> {
+        let (start_lsn, member) = (self.find_doubtful_lsn()?, self.quorum.find_member(peer));
+        Some(member.map_or(start_lsn, |it| it.content.get_copy_matched_lsn(start_lsn)))
     }
 
     /// Returns from where the unverified log may differ from that of a lost disk. An old copy that
     /// passes for a reboot shares its own bytes with that disk, but not those that it has fetched.
     fn find_doubtful_lsn(&self) -> Option<Lsn> {
-        match self.reconciliation.as_ref()?.cause {
-            UnverifiedCause::Rebooted => self.quorum.copied_lsn,
-            _ => Some(Lsn(0)),
-        }
+        let lsn = match self.reconciliation.as_ref()?.cause {
+            UnverifiedCause::Rebooted => self.quorum.copied_lsn?,
+            _ => Lsn(0),
+        };
+        Some(lsn.max(self.quorum.matched_lsn))
     }
 
     fn is_quorum_with_any_peer(&self) -> bool {

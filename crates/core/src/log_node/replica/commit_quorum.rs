@@ -38,7 +38,7 @@ impl Acknowledgement {
 
 #[derive(Debug, Default)]
 pub(super) struct MemberEvidence {
-    node: Option<NodeId>,
+    pub(super) node: Option<NodeId>,
     acknowledgement: Acknowledgement,
     pub(super) content: PeerContent,
 }

@@ -42,7 +42,12 @@ impl Replica {
     /// Asks the peers through the clients if a commit waits, and no peer is reachable or a link is cut.
     pub(super) fn request_forwarded_acknowledgements(&self, context: &mut Context) {
         let peers = || self.spec.membership.iter_peers(context.node);
-        if self.acceptor.commit_lsn >= self.quorum.get_target_lsn() || self.has_diverged_peer() {
+        // A writer may have stopped before its announcement, and a restart forgets one.
+        let target_lsn = match self.get_writer_absence(context) {
+            Some(_) => self.acceptor.end_lsn,
+            None => self.quorum.get_target_lsn(),
+        };
+        if self.acceptor.commit_lsn >= target_lsn || self.has_diverged_peer() {
             return;
         }
         // A reachable peer may be slow. A dead or briefly overloaded node must cause no requests.
@@ -106,6 +111,7 @@ impl Replica {
             ForwardedBody::Flushed(flushed) => {
                 let commit_lsn = self.acceptor.commit_lsn;
                 self.handle_peer_flushed(context, (node, generation), flushed);
+                self.learn_forwarded_commit(context, node, flushed);
                 if self.acceptor.commit_lsn > commit_lsn {
                     self.request_forwarded_acknowledgements(context);
                 }
