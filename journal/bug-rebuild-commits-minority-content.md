@@ -22,7 +22,7 @@ with `segment_mismatch`, until a peer has committed one content or `timeline rep
 
 **Third fix.** An old copy that passed for a reboot did not wait, and a rebuild gave up on a holder that stopped after its first answer. A rebooted replica now applies the same rule to the bytes
 that it has fetched since its start. Its own bytes are also those of a disk that it has replaced, so a faulty writer and a plain reboot still stop nothing. A holder that stops before the
-comparison is awaited, if its answer was needed.
+comparison is awaited, if its answer was needed, and so is [a slow one](bug-slow-read-skips-comparison.md).
 
 **Its cost.** A reboot that copies an uncommitted tail fetches once more. It needs `timeline repair` if that tail has two contents. A restart during a reconciliation treats all uncommitted bytes as fetched.
 

@@ -34,6 +34,8 @@ pub enum Fault {
     DiskStall(NodeId),
     /// Every sync of every log node takes this much longer.
     SlowSyncs(Duration),
+    /// Every read of the node's disk takes this much longer.
+    SlowReads(NodeId, Duration),
     Store(NodeId, StoreFault),
     WrongAnswer(WrongAnswer),
     /// Every request of a log node takes `latency`, after its body has crossed that node's link.

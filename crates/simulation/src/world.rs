@@ -108,6 +108,14 @@ impl World {
         self.draw_latency() + delay.unwrap_or_default()
     }
 
+    pub(crate) fn draw_read_latency(&mut self, node: NodeId) -> Duration {
+        let delay = self.faults.iter().find_map(|fault| match *fault {
+            Fault::SlowReads(slow_node, delay) if slow_node == node => Some(delay),
+            _ => None,
+        });
+        self.draw_latency() + delay.unwrap_or_default()
+    }
+
     pub(crate) fn has_fault(&self, fault: Fault) -> bool {
         self.faults.contains(&fault)
     }

@@ -264,7 +264,9 @@ impl CatchUp {
         let count = if lsn == previous_lsn { count } else { 0 };
         self.postponement = (lsn, count.saturating_add(1));
         // The backoff from the wait for the peers' first answers must not delay the verification.
-        self.miss_count = self.miss_count.min(u32::from(count > 2));
+        if count <= MAX_POSTPONEMENT_COUNT {
+            self.miss_count = self.miss_count.min(u32::from(count > 2));
+        }
         count < MAX_POSTPONEMENT_COUNT
     }
 

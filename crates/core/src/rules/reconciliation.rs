@@ -258,10 +258,14 @@ impl Reconciliation {
 
     /// Returns up to where the log of `acceptor` must have the content of `peer`, with which a lost or
     /// replaced disk may have formed a quorum. The bytes of another term may differ in any case.
+    ///
+    /// A term that the peers have elected after their answers proves no content of the bytes that it adopts.
     pub fn find_shared_lsn(&self, acceptor: &Acceptor, peer: NodeId) -> Option<Lsn> {
         let position = self.get_answer(peer)?.position;
-        (position.last_log_term == acceptor.history.get_term())
-            .then(|| position.end_lsn.min(acceptor.end_lsn))
+        let (term, history) = (position.last_log_term, &acceptor.history);
+        let is_superseded = term < history.get_term() && term == self.get_target().last_log_term;
+        (term == history.get_term() || is_superseded)
+            .then(|| history.limit_commit(term, position.end_lsn.min(acceptor.end_lsn)))
     }
 
     fn get_answer(&self, peer: NodeId) -> Option<Answer> {

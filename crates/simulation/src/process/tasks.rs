@@ -19,6 +19,11 @@ pub(super) fn start_task(environment: &mut Environment<'_>, action: Action) {
         Ok(request) => environment
             .world
             .send_store_request(environment.id, request),
+        Err(completion @ Completion::Read { .. }) => {
+            let (world, id) = (&mut *environment.world, environment.id);
+            let latency = world.draw_read_latency(id.node);
+            world.schedule_input(latency, id, Input::Completion(completion));
+        }
         Err(completion) => environment.defer_input(Input::Completion(completion)),
     }
 }

@@ -455,6 +455,31 @@ fn rebuild_waits_for_a_holder_that_stops_between_its_answer_and_the_comparison()
 }
 
 #[test]
+fn rebuild_waits_for_a_comparison_that_slow_reads_delay() {
+    let [_, replaced, third] = MEMBERS;
+    for seed in 0..8 {
+        let loss = [DiskLoss::Wipe, DiskLoss::Restore][seed as usize / 4];
+        for (node, delay_seconds) in [(replaced, 2), (replaced, 40), (third, 5), (third, 40)] {
+            println!("seed {seed}, node {node}, delay_seconds {delay_seconds}");
+            // With an odd seed, the peers have a link, and elect a term during the comparison.
+            let mut simulation = rebuild_from_misled_replica(seed, false, loss);
+            simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+            let fault = Fault::SlowReads(node, Duration::from_secs(delay_seconds));
+            simulation.add_fault(fault);
+            // The restart empties the record cache.
+            simulation.restart_node(node, Shutdown::Crash);
+            simulation.run_seconds(60);
+            assert_eq!(get_commit_lsns(&simulation), [100; 3]);
+            simulation.remove_fault(fault);
+            simulation.run_seconds(45);
+            assert_eq!(get_commit_lsns(&simulation), [100; 3]);
+            simulation.repair_timeline(TIMELINE, Lsn(108));
+            simulation.wait_until(30, |it| get_commit_lsns(it) == [108; 3]);
+        }
+    }
+}
+
+#[test]
 fn known_issue_second_content_is_served_after_a_disk_loss_beside_a_holder_in_an_older_term() {
     let [misled, replaced, third] = MEMBERS;
     let mut simulation = start_faulty_term(0, Candidacy::Open);

@@ -346,28 +346,31 @@ impl Replica {
         if reconciliation.is_complete(&self.acceptor) && !self.has_tail(context, TailState::Suspect)
         {
             // The lost disk may have served either content, and this copy would complete a quorum.
-            if self.has_diverged_copy()
-                && (self.catch_up.as_ref()).is_some_and(|it| !it.is_divergence_accepted)
-            {
+            let needs_one_content =
+                (self.catch_up.as_ref()).is_some_and(|it| !it.is_divergence_accepted);
+            if needs_one_content && self.has_diverged_copy() {
                 return self.raise_alarm(context, Alarm::SegmentMismatch);
             }
             // A peer that stops before the comparison is awaited like one that stops before its answer.
-            if self.spec.membership.iter_peers(context.node).any(|peer| {
-                !context.is_peer_alive(peer)
-                    && self.has_uncompared_copy(peer)
-                    && reconciliation.is_answer_required(peer)
-            }) {
+            let iter_awaited_peers = || {
+                (self.spec.membership.iter_peers(context.node)).filter(|&peer| {
+                    self.has_uncompared_copy(peer) && reconciliation.is_answer_required(peer)
+                })
+            };
+            if iter_awaited_peers().any(|peer| !context.is_peer_alive(peer)) {
                 return;
             }
+            // A slow disk of either replica can delay the comparison beyond any number of answers.
+            let is_awaiting_peer = needs_one_content && iter_awaited_peers().next().is_some();
             // A donor's uncommitted bytes may differ from those that another peer has committed.
             let matched_lsn = self.quorum.matched_lsn;
             let mut peers = self.spec.membership.iter_peers(context.node);
             let needs_comparison = matched_lsn
                 < (self.quorum.proven_lsn).min(reconciliation.get_witnessed_lsn())
                 || peers.any(|peer| self.has_uncompared_copy(peer));
-            if needs_comparison
-                && (self.catch_up.as_mut()).is_some_and(|it| it.postpone_verification(matched_lsn))
-            {
+            let is_postponed = needs_comparison
+                && (self.catch_up.as_mut()).is_some_and(|it| it.postpone_verification(matched_lsn));
+            if is_postponed || is_awaiting_peer {
                 return;
             }
             let promise = reconciliation.find_unanimous_promise();
