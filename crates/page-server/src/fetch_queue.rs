@@ -12,15 +12,15 @@ use walbroker_core::TenantId;
 /// Bounds the connections to the store. Further reads wait for a permit within their timeout.
 const MAX_CONCURRENT_FETCHES: usize = 128;
 
-/// Each fetch lowers the peak duration by this fraction, so that an outlier outlasts the concurrent fetches.
-const PEAK_DECAY_DIVISOR: u32 = MAX_CONCURRENT_FETCHES as u32;
+/// The inverse of each fetch's weight in the mean duration.
+const MEAN_WEIGHT_DIVISOR: u32 = MAX_CONCURRENT_FETCHES as u32;
 
 pub(crate) struct FetchQueue {
     permits: Semaphore,
     /// Only the holder of a tenant's lock waits for `permits`. Both are FIFO, so tenants are served round-robin.
     tenant_locks: Mutex<BTreeMap<TenantId, Arc<tokio::sync::Mutex<()>>>>,
-    /// The longest recent fetch. Aborted ones count, or a slower store would never raise it under overload.
-    peak_duration: Mutex<Duration>,
+    /// The moving average of the fetches. Aborted ones count, or a slower store would never raise it under overload.
+    mean_duration: Mutex<Duration>,
 }
 
 /// Permits one fetch, and records its duration when dropped.
@@ -35,7 +35,7 @@ impl FetchQueue {
         Self {
             permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
             tenant_locks: Mutex::default(),
-            peak_duration: Mutex::default(),
+            mean_duration: Mutex::default(),
         }
     }
 
@@ -53,7 +53,7 @@ impl FetchQueue {
             let _guard = tenant_lock.lock().await;
             self.permits.acquire().await.expect("it is never closed")
         };
-        let margin = (*self.peak_duration.lock() * 2).min((deadline - Instant::now()) / 2);
+        let margin = (*self.mean_duration.lock() * 2).min((deadline - Instant::now()) / 2);
         let permit = match timeout_at(deadline - margin, wait_for_permit()).await {
             Ok(permit) => permit,
             Err(_) => wait_for_permit().await,
@@ -68,8 +68,9 @@ impl FetchQueue {
 
 impl Drop for FetchPermit<'_> {
     fn drop(&mut self) {
-        let mut peak = self.queue.peak_duration.lock();
-        *peak = (*peak - *peak / PEAK_DECAY_DIVISOR).max(self.start_time.elapsed());
+        let mut mean = self.queue.mean_duration.lock();
+        *mean =
+            *mean - *mean / MEAN_WEIGHT_DIVISOR + self.start_time.elapsed() / MEAN_WEIGHT_DIVISOR;
     }
 }
 
@@ -136,6 +137,23 @@ mod tests {
         sleep(Duration::from_secs(20)).await;
         let rate = counts[1].load(Relaxed) / 20;
         assert!(rate >= MAX_FETCHES_PER_SECOND * 9 / 10, "{rate} reads/s");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rare_slow_fetches_fail_no_read_in_a_short_queue() {
+        let (queue, fetch_count) = (&FetchQueue::new(), &AtomicU32::new(0));
+        let read_pages = async |_| {
+            for _ in 0..5 {
+                let deadline = Instant::now() + READ_TIMEOUT;
+                let fetch = async {
+                    let _permit = queue.acquire_permit(TenantId(1), deadline).await;
+                    let is_slow = fetch_count.fetch_add(1, Relaxed) % 100 == 0;
+                    sleep(Duration::from_millis(if is_slow { 2500 } else { 400 })).await;
+                };
+                timeout_at(deadline, fetch).await.unwrap();
+            }
+        };
+        join_all((0..1900).map(read_pages)).await;
     }
 
     #[tokio::test(start_paused = true)]
