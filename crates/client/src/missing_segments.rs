@@ -1,6 +1,7 @@
 //! Has the log nodes look in their stores for the segments that their replicas have trimmed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -38,6 +39,12 @@ pub(crate) struct MissingSegments {
 enum CheckOutcome {
     Complete,
     Incomplete,
+    Failed,
+    Unsupported,
+}
+
+enum Substitute {
+    Found(NodeHealthClient<Channel>),
     Failed,
     Unsupported,
 }
@@ -89,26 +96,36 @@ pub(crate) async fn find_missing_segments(
     result
 }
 
-/// Returns the first node that answers `request`. Any node can, because it only lists the store.
+/// Returns the first node that answers `request`, or whether one that implements the call has failed.
+/// Any node can answer, because it only lists the store.
 async fn find_substitute(
     channels: &BTreeMap<NodeId, Channel>,
     request: &FindMissingSegmentRequest,
-) -> Option<NodeHealthClient<Channel>> {
-    let calls = FuturesUnordered::from_iter(channels.values().map(async |channel| {
+) -> Substitute {
+    let mut calls = FuturesUnordered::from_iter(channels.values().map(async |channel| {
         let mut node = NodeHealthClient::new(channel.clone());
-        let result = timeout(
-            SUBSTITUTE_TIMEOUT,
-            node.find_missing_segment(request.clone()),
-        )
-        .await;
-        matches!(result, Ok(Ok(_))).then_some(node)
+        let call = node.find_missing_segment(request.clone());
+        (timeout(SUBSTITUTE_TIMEOUT, call).await, node)
     }));
-    calls.filter_map(std::future::ready).next().await
+    let mut substitute = Substitute::Unsupported;
+    while let Some((result, node)) = calls.next().await {
+        match result {
+            Ok(Ok(_)) => return Substitute::Found(node),
+            // Only a transport error, as from a dead node, has a source.
+            Ok(Err(status))
+                if status.code() != Code::Unimplemented && status.source().is_none() =>
+            {
+                substitute = Substitute::Failed;
+            }
+            _ => {}
+        }
+    }
+    substitute
 }
 
 async fn check_timeline(
     channels: &BTreeMap<NodeId, Channel>,
-    substitute: &OnceCell<Option<NodeHealthClient<Channel>>>,
+    substitute: &OnceCell<Substitute>,
     spec: TimelineSpec,
     states: ReplicaStates,
 ) -> CheckOutcome {
@@ -140,7 +157,11 @@ async fn check_timeline(
         }
         if members.is_empty() && !std::mem::replace(&mut has_substitute, true) {
             let search = substitute.get_or_init(|| find_substitute(channels, &request));
-            members.extend(search.await.clone());
+            match search.await {
+                Substitute::Found(node) => members.push(node.clone()),
+                Substitute::Failed => has_failed = true,
+                Substitute::Unsupported => {}
+            }
         }
     }
     match has_failed {
