@@ -16,4 +16,5 @@ acknowledgements, and the answer is merged like a broker's report. This costs up
 
 **Limit.** Clients and peers of 0.4.0 take no part. An idle replica stops asking once it knows of every upload, and learns of a later checkpoint after its next append.
 
-**Tests.** `replica_without_a_link_to_any_peer_trims_what_they_have_trimmed`, `replica_without_a_peer_or_a_broker_trims_by_forwarded_reports`.
+**Tests.** `replica_without_a_link_to_any_peer_trims_what_they_have_trimmed`, `replica_without_a_peer_or_a_broker_trims_by_forwarded_reports`,
+`known_issue_idle_replica_without_a_peer_or_a_broker_misses_a_late_checkpoint`.

@@ -13,3 +13,5 @@ The reverse order, to continue until they differ, would let an old copy complete
 **Cost.** After a faulty writer, one more fetch of the copied bytes. A replica that restarts before its verification still treats all uncommitted bytes as copied.
 
 **Tests.** `rebooted_replica_completes_a_quorum_after_it_copies_undisputed_bytes`, `rebooted_replica_waits_if_its_own_and_its_copied_bytes_are_disputed`.
+
+The wait after a second restart is open: `known_issue_second_restart_behind_two_contents_needs_a_repair`. No fix was tried.

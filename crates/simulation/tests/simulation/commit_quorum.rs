@@ -580,6 +580,53 @@ fn rebooted_replica_completes_a_quorum_after_it_copies_undisputed_bytes() {
 }
 
 #[test]
+fn known_issue_second_restart_behind_two_contents_needs_a_repair() {
+    let rebooted = MEMBERS[1];
+    let mut simulation = reboot_behind_two_contents(0, [b"abcd"; 2]);
+    // Slow reads delay the comparison beyond the copy.
+    let fault = Fault::SlowReads(rebooted, Duration::from_secs(5));
+    simulation.add_fault(fault);
+    simulation.wait_until(30, |it| {
+        it.get_disk_range(rebooted, TIMELINE).end == Lsn(112)
+    });
+    simulation.restart_node(rebooted, Shutdown::Crash);
+    simulation.remove_fault(fault);
+    simulation.run_seconds(30);
+    let shows = get_commit_lsns(&simulation) == [100; 3];
+    assert!(
+        shows,
+        "known issue no longer shows: the timeline commits after a second restart; remove it from the README and invert this test"
+    );
+    simulation.repair_timeline(TIMELINE, Lsn(112));
+    simulation.wait_until(30, |it| get_commit_lsns(it) == [112; 3]);
+}
+
+#[test]
+fn known_issue_idle_replica_without_a_peer_or_a_broker_misses_a_late_checkpoint() {
+    let (mut simulation, node) = (start_scenario(0), MEMBERS[2]);
+    cut_from_peers(&mut simulation, node);
+    let (from, to) = (BROKER, node);
+    simulation.add_fault(Fault::Cut { from, to });
+    let faults = PAGE_SERVERS.map(|server| Fault::Store(server, StoreFault::Refusal));
+    faults.into_iter().for_each(|it| simulation.add_fault(it));
+    let end_lsn = simulation.commit_bytes(3 * SEGMENT_BYTES);
+    simulation.run_seconds(30);
+    faults
+        .into_iter()
+        .for_each(|it| simulation.remove_fault(it));
+    simulation.wait_until(60, |it| {
+        it.get_disk_range(MEMBERS[0], TIMELINE).start == end_lsn
+    });
+    simulation.run_seconds(40);
+    let shows = simulation.get_disk_range(node, TIMELINE).start == Lsn(0);
+    simulation.check_recovery();
+    assert!(
+        shows,
+        "known issue no longer shows: the idle replica trims; remove it from the README and invert this test"
+    );
+}
+
+#[test]
 fn rebooted_replica_waits_if_its_own_and_its_copied_bytes_are_disputed() {
     for seed in 0..10 {
         let mut simulation = reboot_behind_two_contents(seed, [b"abcd", b"abcx"]);
