@@ -19,3 +19,6 @@
 - **Tests.** `client_changes_nothing_in_the_old_store_after_a_move`, `listing_fails_on_a_longer_fork_of_the_catalog`,
   `change_of_a_complete_copy_and_its_repetitions_fail_without_a_probe`, `another_name_of_the_same_store_works_beside_any_number_of_nodes`,
   `known_issue_client_changes_the_old_store_while_no_node_answers`.
+
+A model tester of the fix showed two more triggers of the open part, by which the client reaches no committer: they are down while other nodes run, or it has no certificate.
+It also measured the cost of another spelling with 16 concurrent clients: a third less throughput, and 3 of 1,784 commands failed after 120 s, against none of 2,718 before. No fix was tried for either.

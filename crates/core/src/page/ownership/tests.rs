@@ -383,6 +383,18 @@ fn server_whose_checkpoints_keep_failing_after_a_shared_failure_loses_its_shards
     assert_eq!(fleet.get_shard_counts(), [0, 32]);
 }
 
+/// The second server has nothing to checkpoint, so the failure does not reach it.
+#[test]
+fn known_issue_idle_server_evicts_its_peer_while_all_run_uploads_fail() {
+    let mut fleet = Fleet::new(2);
+    fleet.claim_failure_servers = vec![0];
+    fleet.run_rounds(100, |_, _| true);
+    assert!(
+        fleet.get_shard_counts() == [0, 32],
+        "known issue no longer shows: a server that has written no run takes no shard; remove it from the README and invert this test"
+    );
+}
+
 #[test]
 fn exit_needs_another_server_that_has_caught_up_and_may_not_exit() {
     let mut fleet = Fleet::new(4);
