@@ -146,3 +146,34 @@ fn replaced_disk_inherits_no_claim_from_before_a_reversed_consumer_change() {
     assert!(state.progress.is_verified);
     assert_eq!(state.stream_epoch.claim, 0);
 }
+
+#[test]
+fn known_issue_lagging_replica_fences_a_consumer_that_has_returned() {
+    let (timeline, node) = (TimelineId::from(2), NodeId(100));
+    let mut cluster = start_subscribed_cluster(timeline, node, 1);
+    for node in [Some(NodeId(101)), Some(node)] {
+        let change = Change::SetConsumer { timeline, node };
+        cluster.catalog.apply_changes([change]).unwrap();
+    }
+    // The consumer starts after both changes, which the replica has not yet applied.
+    let session = cluster.open_session(NODES[1], SessionRole::Consumer { node, tenant: None });
+    let (claim, counter) = (2, 1);
+    let subscribe = Subscribe {
+        epoch: StreamEpoch { claim, counter },
+        lsn: Lsn(0),
+        term: Term(0),
+        max_copy_rate: None,
+    };
+    cluster.send_timeline_request(session, timeline, RequestBody::Subscribe(subscribe));
+    let is_fenced = |cluster: &mut Cluster| {
+        cluster.take_replies(session).iter().any(|reply| {
+            matches!(reply, ReplyBody::Refused(it) if matches!(it.refusal, Refusal::StaleEpoch(_)))
+        })
+    };
+    assert!(!is_fenced(&mut cluster));
+    cluster.deliver_catalog(&NODES);
+    assert!(
+        is_fenced(&mut cluster),
+        "known issue no longer shows: the returned consumer keeps its stream; remove it from the README and invert this test"
+    );
+}
