@@ -65,3 +65,19 @@ With that fix, one full `rack-loss` broke no promise and missed its bounds: the 
 The log nodes' extra processor time does not fall with the append rate. That fits a cost per sync and peer, such as the acknowledgements between replicas.
 A profile of 12 log nodes on six cores of a busy machine showed no new hot function, and 1.7 cores for both releases. Each node there has 10 peers instead of 75,
 so it does not explain the full fleet, which was not profiled.
+
+## The release against 0.4.0
+
+These runs alternated in this order on one otherwise idle machine with 32 vCPUs, with unchanged scenario files. None broke a promise, and no append failed.
+Times are in ms. The wait for the host is in vCPU seconds, and the generator's lag is its p99.
+
+| Scenario | Commit | Host wait | Generator lag | Commit p50 / p99 | Commit in faults, p99 / maximum | Stall p99 / maximum | Read stall p99 / maximum | Catch-up | View rebuild | Log node cores; peak MiB | Bounds missed |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `rack-loss` | ec88a20 | 21 | 17 | 15 / 44 | 127 / 272 | 32 / 66 | 56 / 74 | 5,187 | | 12.8; 206 | 2 |
+| `rack-loss` | 144391f | 4 | 258 | 23 / 245 | 469 / 844 | 151 / 469 | 371 / 414 | 9,469 | | 18.0; 210 | 4 |
+| `broker-restart` | ec88a20 | 2 | 7 | 11 / 23 | 241 / 565 | | | | 1,302 | 12.7; 211 | 0 |
+| `broker-restart` | 144391f | 2 | 18 | 18 / 38 | 114 / 242 | | | | 4,304 | 18.7; 189 | 0 |
+| `rack-bounce` | ec88a20 | 5 | 20 | 13 / 235 | 199 / 512 | 28 / 59 | | 5,214 | | 13.0; 209 | 0 |
+| `rack-bounce` | 144391f | 15 | 432 | 21 / 44 | 610 / 2,916 | 223 / 758 | | 25,104 | | 18.7; 200 | 0 |
+| `rack-loss` | ec88a20 | 17 | 11 | 19 / 174 | 179 / 449 | 25 / 69 | 38 / 54 | 4,419 | | 12.2; 203 | 0 |
+| `rack-loss` | 144391f | 3 | 1,130 | 24 / 206 | 1,262 / 2,540 | 379 / 1,491 | 659 / 1,081 | 10,638 | | 17.9; 198 | 4 |
