@@ -42,7 +42,7 @@ Each pair ran back to back, once. Cells are the stall p99 in ms, the log nodes' 
 | `reboot-beside-dead-rack` | 795; 18.6; 8 | 1,044; 19.0; 15 | 2,161 and 1,502. On 92f9bc8, 4,651 appends failed. |
 | The same with two thirds of the nodes and timelines | 516; 17.0; 25 | 479; 16.8; 47 | 483 and 0. On 92f9bc8, 4,998 appends failed. |
 
-The best `rack-loss` and `rack-bounce` in the manual ran on another machine, shortly before 6021e3e. The generator was saturated in every
+The best `rack-loss` and `rack-bounce` of the last table below ran on another machine, shortly before 6021e3e. The generator was saturated in every
 full-size run with late commits, which suggested starvation. But at two thirds of the size,
 6021e3e had late commits with an unsaturated generator.
 
@@ -81,3 +81,27 @@ Times are in ms. The wait for the host is in vCPU seconds, and the generator's l
 | `rack-bounce` | 144391f | 15 | 432 | 21 / 44 | 610 / 2,916 | 223 / 758 | | 25,104 | | 18.7; 200 | 0 |
 | `rack-loss` | ec88a20 | 17 | 11 | 19 / 174 | 179 / 449 | 25 / 69 | 38 / 54 | 4,419 | | 12.2; 203 | 0 |
 | `rack-loss` | 144391f | 3 | 1,130 | 24 / 206 | 1,262 / 2,540 | 379 / 1,491 | 659 / 1,081 | 10,638 | | 17.9; 198 | 4 |
+
+The frozen code, 1ad5333, then ran on another machine of the same kind, without 0.4.0 beside it. Again no run broke a promise, and no append failed.
+
+| Scenario | Host wait | Generator lag | Commit p50 / p99 | Commit in faults, p99 / maximum | Stall p99 / maximum | Read stall p99 / maximum | Catch-up | View rebuild | Log node cores; peak MiB | Bounds missed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `rack-loss` | 13 | 459 | 35 / 522 | 688 / 1,557 | 169 / 586 | 322 / 397 | 11,562 | | 18.1; 212 | 4 |
+| `broker-restart` | 4 | 34 | 22 / 167 | 120 / 463 | | | | 5,430 | 19.3; 206 | 0 |
+| `rack-bounce` | 17 | 1,012 | 24 / 69 | 1,008 / 2,458 | 293 / 1,040 | | 39,084 | | 18.7; 210 | 0 |
+| `rolling-restart` | 58 | 3,113 | 52 / 520 | 2,966 / 7,176 | 1,352 / 4,194 | 1,294 / 2,458 | 13,973 | 13,519 | 17.6; 210 | 4 |
+
+The generator was saturated in every run of 0.5.0 but the first `broker-restart`, and in none of 0.4.0. The longer view rebuild and the longer
+catch-up in `rack-bounce` are undiagnosed: these runs do not separate a shortage of processors from a cause in the logic.
+
+## Figures of earlier builds that the manual had
+
+Figures of 0.4.0 are in parentheses.
+
+| Scenario | Stall p99, ms | Commit p99 in faults, ms | Catch-up, s | Result |
+|---|---|---|---|---|
+| `broker-restart`, two runs | | 92 to 317 | | Passes |
+| `rolling-restart` | 422 (80) | 1,516 (178) | 10.7 (4.6) | Misses its own bounds, as 0.4.0 did |
+| `rack-loss`, ten runs | 124 to 4,014 (22) | 385 to 13,500 (45) | 8.1 to 17.3 (2.4) | Misses its own bounds. Commits took over 10 s in two runs, one of which rejected appends. |
+| `rack-bounce` | 121 | 354 | 6.9 (2.8) | Passes |
+| `rack-bounce`, two runs while the host withheld a sixth of the time | 1,909 to 3,228 | 4,948 to 4,981 | 68 to 69 | In one run, 844 commits were late. |
