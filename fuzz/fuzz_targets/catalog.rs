@@ -2,7 +2,7 @@
 #![no_main]
 
 use walbroker_core::NodeId;
-use walbroker_core::catalog::{Batch, Catalog, CatalogScope, TimelineRequest};
+use walbroker_catalog::{Batch, Catalog, CatalogScope, TimelineRequest};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Ok(batches) = postcard::from_bytes::<[Batch; 2]>(data) else {

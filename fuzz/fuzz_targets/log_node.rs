@@ -1,8 +1,8 @@
 #![no_main]
 
-#[path = "../../crates/core/tests/inputs/log_node.rs"]
+#[path = "../../testing/simulation/tests/inputs/log_node.rs"]
 mod driver;
-#[path = "../../crates/core/tests/inputs/values.rs"]
+#[path = "../../testing/simulation/tests/inputs/values.rs"]
 mod values;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| driver::run_inputs(data));

@@ -1,7 +1,7 @@
 //! A record between arbitrary bytes is found, wherever the chunks end.
 #![no_main]
 
-use walbroker_core::page::{PAGE_SIZE, Record, RecordDecoder};
+use walbroker_page_core::{PAGE_SIZE, Record, RecordDecoder};
 
 /// Returns each record, encoded again, and its end offset.
 fn decode_log(log: &[u8], chunk_bytes: usize) -> Vec<(Vec<u8>, usize)> {

@@ -4,7 +4,7 @@
 use std::fmt::Debug;
 
 use prost::Message;
-use walbroker_core::broker::{BrokerMessage, ClientMessage, Participant};
+use walbroker_broker_core::{BrokerMessage, ClientMessage, Participant};
 use walbroker_core::protocol::{Hello, Request, Response};
 use walbroker_proto::log::{BatchItem, Convert, FrameItem, decode_frames, encode_frames};
 use walbroker_proto::v1;

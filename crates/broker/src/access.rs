@@ -1,7 +1,7 @@
 //! What each certificate may publish and read.
 
 use tonic::Status;
-use walbroker_core::broker::Reporter;
+use walbroker_broker_core::Reporter;
 use walbroker_proto::Identity;
 
 /// Reports cause trimming, so only a node's own certificate may report as that node.

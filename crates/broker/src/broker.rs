@@ -5,10 +5,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tonic::{Code, Status};
-use walbroker_client::internal::Clock;
-use walbroker_core::broker::{
+use walbroker_broker_core::{
     ClientMessage, Participant, Publication, Router, RouterSettings, SessionError, SessionId,
 };
+use walbroker_client::internal::Clock;
 use walbroker_core::{Instant, TenantId};
 use walbroker_proto::v1::PublishResponse;
 

@@ -12,7 +12,7 @@ use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
-use walbroker_core::health::FleetHealth;
+use walbroker_health::FleetHealth;
 use walbroker_proto::v1::{GetFleetRequest, ListWorstTimelinesRequest, TimelineProgress};
 
 use crate::health::HealthService;

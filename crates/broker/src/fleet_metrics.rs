@@ -8,7 +8,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use walbroker_core::health::{Diagnosis, HealthState};
+use walbroker_health::{Diagnosis, HealthState};
 use walbroker_proto::v1::{ListWorstTimelinesRequest, ReporterRole};
 use walbroker_service::{ServiceContext, add_metric};
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tonic::{Request, Response, Status};
-use walbroker_core::broker::{LagScan, TimelineView};
-use walbroker_core::health::{
+use walbroker_broker_core::{LagScan, TimelineView};
+use walbroker_core::{ClusterId, Instant};
+use walbroker_health::{
     Cause, Finding, FleetHealth, FleetObservation, HealthBoard, NodeReport, Roster, TimelineHealth,
     TimelineObservation, diagnose_certificate, diagnose_fleet, diagnose_timeline,
 };
-use walbroker_core::{ClusterId, Instant};
 use walbroker_proto::v1::{GetFleetHealthRequest, HealthDocument, fleet_health_server};
 use walbroker_proto::{Identity, Transport};
 

@@ -1,4 +1,4 @@
-//! The soft-state progress broker: a gRPC driver of [`walbroker_core::broker::Router`].
+//! The soft-state progress broker: a gRPC driver of [`walbroker_broker_core::Router`].
 
 mod access;
 mod broker;
@@ -23,7 +23,7 @@ use walbroker_service::ServiceContext;
 
 pub use broker::Broker;
 pub use settings::BrokerSettings;
-pub use walbroker_core::broker::RouterSettings;
+pub use walbroker_broker_core::RouterSettings;
 
 /// A thread that runs out of work pauses for this long before it waits for events, so that one
 /// wake-up serves many messages. An idle broker still reacts at once.

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use tonic::Status;
-use walbroker_core::broker::{LagMetric, LagRanking, LagScan};
+use walbroker_broker_core::{LagMetric, LagRanking, LagScan};
 use walbroker_core::{ClusterId, Instant, TenantId};
 use walbroker_proto::v1::list_worst_timelines_response::Ranking;
 use walbroker_proto::v1::{

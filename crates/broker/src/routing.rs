@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout_at;
 use tonic::Status;
+use walbroker_broker_core::{BrokerMessage, ClientMessage, SessionError, SessionId};
 use walbroker_core::Instant;
-use walbroker_core::broker::{BrokerMessage, ClientMessage, SessionError, SessionId};
 use walbroker_service::Liveness;
 
 use crate::Broker;

@@ -3,7 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use tonic::{Request, Response, Status, Streaming};
-use walbroker_core::broker::{Participant, Publication};
+use walbroker_broker_core::{Participant, Publication};
 use walbroker_core::timeouts::BROKER_SILENCE_TIMEOUT;
 use walbroker_core::{TenantId, TimelineId};
 use walbroker_proto::broker::require_field;

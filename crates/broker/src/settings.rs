@@ -1,6 +1,6 @@
 //! The settings of `walbroker broker`.
 
-use walbroker_core::broker::{MAX_HANDLE_COUNT, RouterSettings};
+use walbroker_broker_core::{MAX_HANDLE_COUNT, RouterSettings};
 use walbroker_core::timeouts::BROKER_HEARTBEAT_INTERVAL;
 use walbroker_service::NodeSettings;
 

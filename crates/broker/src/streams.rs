@@ -9,8 +9,8 @@ use futures::stream::{BoxStream, try_unfold};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
+use walbroker_broker_core::ClientState;
 use walbroker_core::TimelineId;
-use walbroker_core::broker::ClientState;
 use walbroker_proto::SessionRequests;
 use walbroker_proto::v1::{BrokerSessionRequest, BrokerSessionResponse, WatchResponse};
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use walbroker_catalog::Catalog;
 use walbroker_client::{Client, ClientSettings};
-use walbroker_core::catalog::Catalog;
 use walbroker_remote_store::CatalogClient;
 
 /// Opens the catalog with every timeline that the caller may see.

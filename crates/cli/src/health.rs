@@ -3,9 +3,7 @@
 use anyhow::ensure;
 use futures::future::join_all;
 use walbroker_client::Client;
-use walbroker_core::health::{
-    Cause, Finding, FleetHealth, HealthState, Roster, diagnose_certificate,
-};
+use walbroker_health::{Cause, Finding, FleetHealth, HealthState, Roster, diagnose_certificate};
 use walbroker_proto::Transport;
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::{GetFleetHealthRequest, HealthDocument};

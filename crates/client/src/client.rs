@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use walbroker_core::catalog::{CatalogScope, TimelineSpec};
-use walbroker_core::consumer::ConsumerSettings;
+use walbroker_catalog::{CatalogScope, TimelineSpec};
+use walbroker_client_core::consumer::ConsumerSettings;
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_proto::{Transport, TransportSettings};

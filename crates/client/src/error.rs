@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thiserror::Error;
-use walbroker_core::catalog::{CatalogError, TimelineSpec};
+use walbroker_catalog::{CatalogError, TimelineSpec};
+use walbroker_client_core::writer::WriterError;
 use walbroker_core::protocol::{Alarm, Refusal};
-use walbroker_core::writer::WriterError;
 use walbroker_core::{Lsn, NodeId, Term, TimelineId};
 use walbroker_proto::{Identity, TransportError};
 use walbroker_remote_store::StoreError;

@@ -8,14 +8,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use thiserror::Error;
-use walbroker_core::catalog::{AdmissionChange, Change, NodeState};
-use walbroker_core::fleet::{
+use walbroker_catalog::fleet::{
     Coordinator, FleetGoal, LostDiskDetector, Probe, ProbeAnswer, ROUND_INTERVAL,
     is_waiting_for_node, plan_drain_start,
 };
-pub use walbroker_core::fleet::{FleetProgress, FleetStatus, MoveLimits};
+pub use walbroker_catalog::fleet::{FleetProgress, FleetStatus, MoveLimits};
+use walbroker_catalog::{AdmissionChange, Change, NodeState};
+use walbroker_client_core::reader::Query;
 use walbroker_core::protocol::Refusal;
-use walbroker_core::reader::Query;
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, StoreError};

@@ -27,15 +27,15 @@ pub use sessions::LinkError;
 pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, WriterOptions};
 
 // The types in the signatures above, so that a program depends on this crate alone.
-pub use walbroker_core::catalog::{Catalog, ConsumerSpec, TimelineRequest, TimelineSpec};
-pub use walbroker_core::consumer::{ChangeReason, Chunk, ConsumerEvent, ConsumerSettings};
-pub use walbroker_core::page::{PAGE_SIZE, Record as PageRecord};
+pub use walbroker_catalog::{Catalog, ConsumerSpec, TimelineRequest, TimelineSpec};
+pub use walbroker_client_core::consumer::{ChangeReason, Chunk, ConsumerEvent, ConsumerSettings};
+pub use walbroker_client_core::writer::{WriterError, WriterEvent, WriterSettings};
 pub use walbroker_core::progress::{Incarnation, NodeLoad, NodeRole, Progress};
 pub use walbroker_core::protocol::Refusal;
-pub use walbroker_core::writer::{WriterError, WriterEvent, WriterSettings};
 pub use walbroker_core::{
     Generation, Lsn, NodeId, SegmentSize, StreamEpoch, TenantId, Term, TimelineId,
 };
+pub use walbroker_page_core::{PAGE_SIZE, Record as PageRecord};
 pub use walbroker_proto::{Transport, TransportSettings};
 pub use walbroker_remote_store::{CatalogClient, StoreError, StoreSettings};
 

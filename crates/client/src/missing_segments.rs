@@ -10,7 +10,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 use tonic::Code;
 use tonic::transport::Channel;
-use walbroker_core::catalog::{Catalog, NodeState, TimelineSpec};
+use walbroker_catalog::{Catalog, NodeState, TimelineSpec};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::v1::FindMissingSegmentRequest;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use walbroker_core::catalog::{Catalog, Change, NodeSpec, NodeState};
+use walbroker_catalog::{Catalog, Change, NodeSpec, NodeState};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, ShardId};
 use walbroker_proto::v1::pages_client::PagesClient;

@@ -11,7 +11,7 @@ thread_local! {
 
 /// Counts the branch `name` if `is_reached`.
 #[inline]
-pub(crate) fn mark_branch(name: &'static str, is_reached: bool) {
+pub fn mark_branch(name: &'static str, is_reached: bool) {
     if cfg!(debug_assertions) && is_reached {
         BRANCH_COUNTS.with_borrow_mut(|counts| *counts.entry(name).or_default() += 1);
     }

@@ -51,28 +51,24 @@ impl Generation {
 
 /// The highest known generation of each log node, and the generation behind each open link.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct GenerationTable {
+pub struct GenerationTable {
     known: FxHashMap<NodeId, Generation>,
     links: FxHashMap<NodeId, Generation>,
 }
 
 impl GenerationTable {
-    pub(crate) fn get_generation(&self, node: NodeId) -> Generation {
+    pub fn get_generation(&self, node: NodeId) -> Generation {
         self.known.get(&node).copied().unwrap_or_default()
     }
 
-    pub(crate) fn to_entries(&self) -> Vec<(NodeId, Generation)> {
+    pub fn to_entries(&self) -> Vec<(NodeId, Generation)> {
         let mut entries = Vec::from_iter(self.known.clone());
         entries.sort_unstable();
         entries
     }
 
     /// Merges `generation` into the known one, and returns the result if it has changed.
-    pub(crate) fn raise_generation(
-        &mut self,
-        node: NodeId,
-        generation: Generation,
-    ) -> Option<Generation> {
+    pub fn raise_generation(&mut self, node: NodeId, generation: Generation) -> Option<Generation> {
         let known = self.get_generation(node);
         let merged = Some(known.merge(generation)).filter(|&merged| merged > known)?;
         self.known.insert(node, merged);
@@ -80,18 +76,18 @@ impl GenerationTable {
     }
 
     /// Records the generation that `node` states for itself in the first table of a session.
-    pub(crate) fn identify_link(&mut self, node: NodeId, entries: &[(NodeId, Generation)]) {
+    pub fn identify_link(&mut self, node: NodeId, entries: &[(NodeId, Generation)]) {
         if let Some(&(_, generation)) = entries.iter().find(|entry| entry.0 == node) {
             self.links.entry(node).or_insert(generation);
         }
     }
 
-    pub(crate) fn forget_link(&mut self, node: NodeId) {
+    pub fn forget_link(&mut self, node: NodeId) {
         self.links.remove(&node);
     }
 
     /// Returns false if the session with `node` speaks for a disk that has been replaced.
-    pub(crate) fn is_link_current(&self, node: NodeId) -> bool {
+    pub fn is_link_current(&self, node: NodeId) -> bool {
         self.links.get(&node) == Some(&self.get_generation(node))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::num::ParseIntError;
-use std::ops::{Add, Range, Sub};
+use std::ops::{Add, Range, RangeInclusive, Sub};
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -77,7 +77,7 @@ define_successor!(
 );
 
 /// The limit on the end of a log. It keeps LSN arithmetic far from overflow.
-pub(crate) const MAX_LSN: Lsn = Lsn(1 << 63);
+pub const MAX_LSN: Lsn = Lsn(1 << 63);
 
 impl Add<u64> for Lsn {
     type Output = Self;
@@ -261,5 +261,42 @@ impl TryFrom<u64> for SegmentSize {
 impl From<SegmentSize> for u64 {
     fn from(size: SegmentSize) -> Self {
         size.to_bytes()
+    }
+}
+
+/// Leaves 16 zero bits in the id, by which a PostgreSQL timeline is recognized.
+pub const MAX_POSTGRES_TIMELINE: u32 = 0xFFFF;
+
+/// A system identifier starts with the Unix time of `initdb`. This one is from 2004.
+const MIN_SYSTEM_ID: u64 = 1 << 62;
+
+impl TimelineId {
+    /// Returns PostgreSQL's number of this timeline.
+    pub fn get_postgres_timeline(self) -> u32 {
+        (self.low >> 32) as u32
+    }
+
+    /// Returns the id that PostgreSQL's timeline `number` has in the lineage of this timeline.
+    #[must_use]
+    pub fn with_postgres_timeline(self, number: u32) -> Self {
+        Self {
+            high: self.high,
+            low: u64::from(number) << 32 | u64::from(self.low as u32),
+        }
+    }
+
+    /// Returns a range that contains every id of this lineage.
+    pub fn get_lineage_range(self) -> RangeInclusive<Self> {
+        self.with_postgres_timeline(0)..=self.with_postgres_timeline(u32::MAX)
+    }
+
+    pub fn has_lineage_of(self, other: Self) -> bool {
+        self.with_postgres_timeline(0) == other.with_postgres_timeline(0)
+    }
+
+    /// Returns whether `postgres init` could have generated this id.
+    pub fn has_postgres_format(self) -> bool {
+        self.high >= MIN_SYSTEM_ID
+            && (1..=MAX_POSTGRES_TIMELINE).contains(&self.get_postgres_timeline())
     }
 }

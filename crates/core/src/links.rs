@@ -134,7 +134,7 @@ impl Links {
     }
 
     /// Passes a replica's message on to its peer, if that link is open.
-    pub(crate) fn forward_message(&mut self, timeline: TimelineId, forward: Forward) {
+    pub fn forward_message(&mut self, timeline: TimelineId, forward: Forward) {
         self.send_request(
             forward.peer,
             timeline,

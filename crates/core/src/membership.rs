@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MembershipVersion, NodeId};
+use crate::{MembershipVersion, NodeId, ShardId};
 
 /// A replica move in progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -84,6 +84,29 @@ impl Membership {
     /// Returns whether the nodes that satisfy `is_included` form a quorum.
     pub fn has_quorum(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
         self.get_quorum_value(is_included)
+    }
+}
+
+/// Who streams a timeline and reports its `page_durable_lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConsumerSpec {
+    /// The page server that owns this shard.
+    Shard(ShardId),
+    /// A program outside the fleet, such as a PostgreSQL standby, that reports under this id.
+    External(NodeId),
+}
+
+impl ConsumerSpec {
+    /// No consumer: the replicas trim each segment once it is stored. It is a reserved external id,
+    /// so that version 0.2.0 can read such a timeline.
+    pub const NONE: Self = Self::External(NodeId(u32::MAX));
+
+    /// Parses the id of an external consumer, and refuses the one that [`Self::NONE`] reserves.
+    pub fn parse_external_id(text: &str) -> Result<NodeId, String> {
+        let id = text.parse().ok();
+        id.filter(|&id| Self::External(id) != Self::NONE)
+            .ok_or_else(|| format!("expected a consumer id from 0 to {}", u32::MAX - 1))
     }
 }
 

@@ -5,14 +5,14 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Loads each value. The loads do not depend on each other, so the processor overlaps their cache
 /// and TLB misses, which it cannot do across the long iterations of the loop that follows.
 #[inline]
-pub(crate) fn prefetch_values(values: impl Iterator<Item = u64>) {
+pub fn prefetch_values(values: impl Iterator<Item = u64>) {
     std::hint::black_box(values.fold(0, |checksum, value| checksum ^ value));
 }
 
 /// Starts loading what `buffer` will grow into after the current cache line. A broker or a writer
 /// appends to far more buffers at once than the hardware prefetcher follows.
 #[inline]
-pub(super) fn prefetch_spare_capacity<T>(buffer: &[T]) {
+pub fn prefetch_spare_capacity<T>(buffer: &[T]) {
     let end = buffer.as_ptr_range().end;
     for line_count in 1..=size_of::<T>().div_ceil(CACHE_LINE_BYTES) {
         prefetch_address(end.wrapping_byte_add(line_count * CACHE_LINE_BYTES));
@@ -33,7 +33,7 @@ pub fn prefetch_object<T: ?Sized>(value: &T) {
 
 /// Starts loading the cache line of `address` without waiting for it.
 #[inline]
-pub(crate) fn prefetch_address<T>(address: *const T) {
+pub fn prefetch_address<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

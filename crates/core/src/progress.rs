@@ -1,5 +1,7 @@
 //! The values that travel through the broker.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Generation, LeaseEpoch, Lsn, NodeId, Term, TimelineId};
@@ -79,5 +81,115 @@ impl NodeLoad {
     /// disk budget, which leaves time to offload tails before it must refuse a writer.
     pub fn needs_checkpoint(&self) -> bool {
         self.disk_used_bytes > self.disk_budget_bytes / 2
+    }
+}
+
+/// The node as which a client publishes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Reporter {
+    pub node: NodeId,
+    pub role: NodeRole,
+    /// Shown to operators. At most 255 bytes.
+    pub rack: String,
+    /// Must not decrease when the node restarts: subscribers discard lower incarnations.
+    pub incarnation: Incarnation,
+}
+
+const REPLICA_COUNT: usize = 3;
+
+/// A node with a session.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeView {
+    pub reporter: Reporter,
+    pub load: Option<NodeLoad>,
+    /// The time since the node's last message.
+    pub age: Duration,
+    pub is_stale: bool,
+    pub registration_count: u32,
+    /// The number of timelines on which the node has a stored report.
+    pub report_count: u32,
+    /// The number of timelines whose snapshot or conflated reports the node has yet to be sent.
+    pub dirty_count: u32,
+}
+
+/// A stored report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReportView {
+    pub report: Report,
+    /// The time since the report arrived. An idle timeline's report is old and still current.
+    pub age: Duration,
+    /// Whether the publisher is silent.
+    pub is_stale: bool,
+    /// Whether the publisher is a replica that has registered the timeline without a consumer.
+    pub has_no_consumer: bool,
+}
+
+/// A byte count by which timelines are ranked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LagMetric {
+    /// The untrimmed bytes of the replica that has the most.
+    Retained,
+    /// The committed bytes that are not uploaded, including the incomplete segment.
+    Upload,
+    /// The committed bytes that no page server is known to have applied.
+    Delivery,
+}
+
+impl LagMetric {
+    /// In the order of the discriminants.
+    pub const ALL: [Self; 3] = [Self::Retained, Self::Upload, Self::Delivery];
+}
+
+/// The stored reports of one timeline.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TimelineView {
+    pub timeline: TimelineId,
+    pub reports: Vec<ReportView>,
+}
+
+impl TimelineView {
+    /// Returns whether the report of a replica or of the page server is missing.
+    pub fn is_incomplete(&self) -> bool {
+        self.iter_progress(NodeRole::LogNode).count() < REPLICA_COUNT
+            || (self.needs_delivery() && self.iter_progress(NodeRole::PageServer).next().is_none())
+    }
+
+    /// Returns whether the timeline may have a consumer. One replica's denial suffices, because those
+    /// of version 0.4.0 send none.
+    pub fn needs_delivery(&self) -> bool {
+        !self.reports.iter().any(|view| view.has_no_consumer)
+    }
+
+    /// Returns whether a publisher is silent.
+    pub fn is_stale(&self) -> bool {
+        self.reports.iter().any(|view| view.is_stale)
+    }
+
+    /// Returns the value of `metric` according to the reports.
+    pub fn get_lag_bytes(&self, metric: LagMetric) -> u64 {
+        let get_maximum = |role, get_lsn: fn(&Progress) -> Lsn| {
+            let positions = self.iter_progress(role).map(get_lsn);
+            positions.max().unwrap_or_default()
+        };
+        let reached_lsn = match metric {
+            LagMetric::Retained => {
+                let replicas = self.iter_progress(NodeRole::LogNode);
+                let sizes = replicas.map(|progress| progress.flush_lsn - progress.start_lsn);
+                return sizes.max().unwrap_or_default();
+            }
+            LagMetric::Upload => get_maximum(NodeRole::LogNode, |progress| progress.uploaded_lsn),
+            LagMetric::Delivery if !self.needs_delivery() => return 0,
+            LagMetric::Delivery => Lsn::max(
+                get_maximum(NodeRole::PageServer, |progress| progress.commit_lsn),
+                get_maximum(NodeRole::LogNode, |progress| progress.page_durable_lsn),
+            ),
+        };
+        get_maximum(NodeRole::LogNode, |progress| progress.commit_lsn) - reached_lsn
+    }
+
+    fn iter_progress(&self, role: NodeRole) -> impl Iterator<Item = &Progress> {
+        (self.reports.iter())
+            .filter(move |view| view.report.role == role)
+            .map(|view| &view.report.progress)
     }
 }

@@ -136,3 +136,38 @@ impl TailListing {
         })
     }
 }
+
+/// Whether the disk is known to hold everything that the node has promised.
+///
+/// If not, the node takes a new generation, and the driver must write the first batch before it
+/// treats the disk as current.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskVerification {
+    Verified,
+    /// Only the marker is missing, so the disk is intact unless it is an old copy.
+    Rebooted,
+    /// Like `Rebooted`, but the last write is torn or corrupt, so the disk has the state before it.
+    Torn,
+    /// The disk is empty, corrupt or known to be old. It stays so until that batch is durable.
+    #[default]
+    Damaged,
+}
+
+impl DiskVerification {
+    /// Returns whether an interrupted start must leave the disk damaged, because it erases the evidence.
+    pub fn needs_damage_flag(self) -> bool {
+        matches!(self, Self::Torn | Self::Damaged)
+    }
+}
+
+/// A read fetches up to one block from each run.
+pub const MAX_RUN_COUNT: usize = 8;
+
+/// Returns whether a shard has more runs than merges in progress explain.
+pub fn has_compaction_backlog(run_count: usize) -> bool {
+    run_count > 4 * MAX_RUN_COUNT
+}
+
+/// The committed ranges that make up the payload of a tail object, in order. A range without a
+/// timeline holds zeros instead of bytes that could not be read.
+pub type TailIndex = Vec<(Option<TimelineId>, Range<Lsn>)>;

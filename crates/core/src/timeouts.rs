@@ -21,6 +21,9 @@ pub const STREAMING_PROMISE: Duration = millis(10_000);
 /// After a log node has been absent for this long, its peers can reboot without it.
 pub const TAKEOVER_PROMISE: Duration = millis(10_000);
 
+/// How often a log node's driver calls `LogNode::handle_tick`.
+pub const TICK_INTERVAL: Duration = millis(50);
+
 // Defaults of a log node's settings
 
 pub const DEFAULT_REPORT_INTERVAL: Duration = millis(1000);

@@ -13,9 +13,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
+use walbroker_catalog::Catalog;
 use walbroker_client::LogReader;
 use walbroker_core::NodeId;
-use walbroker_core::catalog::Catalog;
 use walbroker_log_store::{DamagedRange, LogRepairer};
 
 use crate::peer_reader::{PeerReader, fetch_unverified_bytes, read_from_peers};

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use walbroker_core::log_node::DiskUsage;
 use walbroker_core::storage::WriteOperation;
+use walbroker_log_node_core::DiskUsage;
 use walbroker_log_store::{LogReader, LogRepairer, LogStore, StoreError};
 use walbroker_remote_store::DetachedFiles;
 

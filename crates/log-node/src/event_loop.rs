@@ -9,17 +9,17 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Sleep;
+use walbroker_catalog::Catalog;
+use walbroker_catalog::registration::AdmissionError;
 use walbroker_client::internal::{Clock, Pacer, SessionPool, reset_timer};
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
 use walbroker_core::NodeId;
-use walbroker_core::admission::AdmissionError;
-use walbroker_core::catalog::Catalog;
-use walbroker_core::log_node::{
-    Action, Completion, Event, LogNode, NodeIdentity, SessionId, TICK_INTERVAL,
-};
 use walbroker_core::progress::{NodeRole, Progress};
 use walbroker_core::protocol::{Request, SessionRole};
 use walbroker_core::{Instant, TimelineId};
+use walbroker_log_node_core::{
+    Action, Completion, Event, LogNode, NodeIdentity, SessionId, TICK_INTERVAL,
+};
 use walbroker_log_store::StoreError;
 use walbroker_proto::log::{BatchItem, ServerEvent, SessionServer};
 use walbroker_remote_store::{CatalogClient, DigestFile};

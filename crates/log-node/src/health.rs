@@ -9,9 +9,9 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
 use walbroker_client::internal::Clock;
-use walbroker_core::health::{Cause, LogNodeFacts, ProcessFacts};
-use walbroker_core::log_node::{LogNode, RefusalCounts};
 use walbroker_core::{Instant, TimelineId};
+use walbroker_health::{Cause, LogNodeFacts, ProcessFacts};
+use walbroker_log_node_core::{LogNode, RefusalCounts};
 use walbroker_remote_store::DetachedFiles;
 use walbroker_service::{Inspection, add_metric};
 

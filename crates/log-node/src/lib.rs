@@ -1,4 +1,4 @@
-//! The log node process: connects [`walbroker_core::log_node`] to sockets, the disk, the object
+//! The log node process: connects [`walbroker_log_node_core`] to sockets, the disk, the object
 //! store and timers.
 
 mod block_repair;
@@ -27,10 +27,10 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+use walbroker_catalog::registration::AdmissionError;
 use walbroker_core::Backoff;
-use walbroker_core::admission::AdmissionError;
-use walbroker_core::health::Cause;
 use walbroker_core::progress::NodeRole;
+use walbroker_health::Cause;
 use walbroker_log_store::StoreError;
 use walbroker_proto::Routes;
 use walbroker_proto::log::SessionServer;

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use walbroker_core::log_node::{Event, NodeStatistics, UploadOutcome};
+use walbroker_log_node_core::{Event, NodeStatistics, UploadOutcome};
 use walbroker_log_store::Usage;
 use walbroker_service::add_metric;
 

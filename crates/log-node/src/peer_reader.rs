@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
+use walbroker_catalog::Catalog;
 use walbroker_client::LogReader;
-use walbroker_core::catalog::Catalog;
-use walbroker_core::log_node::NodeIdentity;
 use walbroker_core::protocol::SessionRole;
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
+use walbroker_log_node_core::NodeIdentity;
 use walbroker_proto::Transport;
 use walbroker_remote_store::CatalogClient;
 

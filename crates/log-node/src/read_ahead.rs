@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use walbroker_core::Instant;
 use walbroker_core::flow::{Account, MemoryBudget};
 use walbroker_core::links::{HedgePolicy, HedgeSettings};
-use walbroker_core::log_node::{Block, ReadAhead, ReadPart, ReadPlan};
+use walbroker_log_node_core::{Block, ReadAhead, ReadPart, ReadPlan};
 
 use crate::segment_reader::SegmentReader;
 

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use walbroker_catalog::registration::RegistrationHistory;
 use walbroker_core::NodeId;
-use walbroker_core::admission::RegistrationHistory;
 use walbroker_log_store::is_space_error;
 
 const FILE_NAME: &str = "registration.json";

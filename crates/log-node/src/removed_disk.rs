@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use walbroker_catalog::{Catalog, NodeState, TimelineSpec};
 use walbroker_client::LogReader;
 use walbroker_core::NodeId;
-use walbroker_core::catalog::{Catalog, NodeState, TimelineSpec};
-use walbroker_core::log_node::find_lost_lsn;
 use walbroker_core::protocol::SessionRole;
 use walbroker_core::storage::{StoredState, StoredTimeline};
+use walbroker_log_node_core::find_lost_lsn;
 use walbroker_proto::Transport;
 use walbroker_remote_store::CatalogClient;
 

@@ -7,13 +7,13 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::task::{JoinError, spawn_blocking};
-use walbroker_client::fleet::send_probe;
-use walbroker_client::internal::Clock;
-use walbroker_core::catalog::Catalog;
-use walbroker_core::fleet::{
+use walbroker_catalog::Catalog;
+use walbroker_catalog::fleet::{
     ROUND_INTERVAL, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer,
 };
-use walbroker_core::health::Cause;
+use walbroker_client::fleet::send_probe;
+use walbroker_client::internal::Clock;
+use walbroker_health::Cause;
 use walbroker_service::{ProcessHealth, add_metric};
 
 use crate::peer_reader::PeerReader;

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use tokio::sync::{mpsc, oneshot};
-use walbroker_core::health::Cause;
 use walbroker_core::{SegmentIndex, TimelineId};
+use walbroker_health::Cause;
 use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{
     CatalogClient, StoreError, read_incomplete_timelines, write_incomplete_timelines,
@@ -20,7 +20,7 @@ use crate::health::TaskProblems;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
 type TrimmedSegments = Vec<(TimelineId, Range<SegmentIndex>)>;
-/// Asks the event loop for [`walbroker_core::log_node::LogNode::list_trimmed_segments`].
+/// Asks the event loop for [`walbroker_log_node_core::LogNode::list_trimmed_segments`].
 pub(crate) type SegmentRequest = oneshot::Sender<TrimmedSegments>;
 
 /// Returns `None` once the event loop has ended.

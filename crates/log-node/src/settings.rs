@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use humantime::Duration;
-use walbroker_core::fleet::{MoveLimits, ReplacementSettings};
-use walbroker_core::log_node::{LogNodeSettings as CoreSettings, TenantLimits};
+use walbroker_catalog::fleet::{MoveLimits, ReplacementSettings};
+use walbroker_log_node_core::{LogNodeSettings as CoreSettings, TenantLimits};
 use walbroker_remote_store::StoreSettings;
 use walbroker_remote_store::get_max_request_count;
 use walbroker_service::{FleetSettings, NodeSettings};

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::task::spawn_blocking;
+use walbroker_catalog::CatalogScope;
+use walbroker_catalog::registration::DiskState;
 use walbroker_client::internal::Clock;
-use walbroker_core::admission::DiskState;
-use walbroker_core::catalog::CatalogScope;
-use walbroker_core::log_node::{
+use walbroker_core::{ClusterId, Generation};
+use walbroker_log_node_core::{
     DiskVerification, LogNode, NodeIdentity, Startup, TailSubstitution, read_catalog_position,
 };
-use walbroker_core::{ClusterId, Generation};
 use walbroker_log_store::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
@@ -185,7 +185,7 @@ pub(crate) async fn recover_node(
         tracing::warn!(%error, "cannot record the extents of data_directory");
     }
     if inputs.is_store_recovered {
-        read_tail_substitution(&get_cache_directory(settings))
+        read_tail_substitution::<TailSubstitution>(&get_cache_directory(settings))
             .context("repeat --recover-store on this node")?
             .replace_extents(&mut stored)?;
     }

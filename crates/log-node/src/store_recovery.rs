@@ -15,12 +15,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use walbroker_core::catalog::Catalog;
-use walbroker_core::log_node::{
-    ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
-};
+use walbroker_catalog::Catalog;
 use walbroker_core::storage::{StoredState, TailId};
 use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, SegmentSize, TimelineId};
+use walbroker_log_node_core::{
+    ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
+};
 use walbroker_log_store::LogReader;
 use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix};
 use walbroker_remote_store::{
@@ -207,7 +207,7 @@ async fn exchange_summaries(
         }
     }
     let mut results = stream::iter(peers)
-        .map(|peer| retry_transient(move || store.read_replica_summaries(peer)))
+        .map(|peer| retry_transient(move || store.read_replica_summaries::<ReplicaSummary>(peer)))
         .buffered(MAX_PARALLEL_REQUESTS);
     while let Some(summaries) = results.try_next().await? {
         for summary in summaries {

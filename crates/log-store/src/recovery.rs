@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use walbroker_core::Generation;
-use walbroker_core::log_node::DiskVerification;
+use walbroker_core::storage::DiskVerification;
 use walbroker_core::storage::{StoredState, WriteOperation};
 
 use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE, get_block_range};

@@ -7,8 +7,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use walbroker_core::log_node::DiskVerification;
 use walbroker_core::progress::Incarnation;
+use walbroker_core::storage::DiskVerification;
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{ClusterId, Generation, NodeId};
 

@@ -5,9 +5,9 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::Context;
-use walbroker_core::consumer::Chunk;
-use walbroker_core::page::AppliedLogEncoder;
+use walbroker_client_core::consumer::Chunk;
 use walbroker_core::{NodeId, TimelineId};
+use walbroker_page_core::AppliedLogEncoder;
 use walbroker_service::get_monotonic_nanos;
 
 /// The optional file of applied ranges.

@@ -12,7 +12,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::task::coop::consume_budget;
 use walbroker_core::Lsn;
-use walbroker_core::page::{
+use walbroker_page_core::{
     Checkpoint, CheckpointView, DeltaMerger, PAGE_SIZE, TimelineCheckpoint, has_page_image,
 };
 use walbroker_remote_store::checkpoints::{PageContent, PageKey, ShardView};
@@ -244,8 +244,8 @@ mod tests {
     use futures::future::BoxFuture;
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
-    use walbroker_core::page::apply_delta;
     use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId, TimelineId};
+    use walbroker_page_core::apply_delta;
     use walbroker_remote_store::checkpoints::{
         Claimant, ShardWriter, TransferBudget, WriteContext,
     };

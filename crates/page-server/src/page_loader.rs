@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::time::Instant;
-use walbroker_core::page::{PAGE_SIZE, RecentPage, apply_delta, has_page_image};
 use walbroker_core::{Lsn, TenantId};
+use walbroker_page_core::{PAGE_SIZE, RecentPage, apply_delta, has_page_image};
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{PageBatch, PageContent, PageKey, ShardView};
 

@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, watch};
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
-use walbroker_core::page::CheckpointView;
+use walbroker_page_core::CheckpointView;
 use walbroker_proto::v1::HotPage;
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use walbroker_client::ConsumerArguments;
-use walbroker_core::page::ReplaySettings;
+use walbroker_page_core::ReplaySettings;
 use walbroker_remote_store::StoreSettings;
 use walbroker_service::{FleetSettings, NodeSettings, check_memory_limit, find_memory_limit};
 

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
-use walbroker_core::page::EXIT_PERMIT_TIMEOUT;
 use walbroker_core::{Generation, NodeId, ShardId};
+use walbroker_page_core::EXIT_PERMIT_TIMEOUT;
 use walbroker_remote_store::CatalogClient;
 use walbroker_remote_store::checkpoints::{ShardView, TransferBudget};
 use walbroker_service::{ObjectVerifier, ServiceContext};
@@ -36,17 +36,17 @@ pub(crate) struct Shared {
     pub(crate) page_cache: PageCache,
     /// Whether a checkpoint has been pending for too long.
     pub(crate) is_stalled: AtomicBool,
-    /// See [`walbroker_core::page::ProbeRound::lacks_sources`].
+    /// See [`walbroker_page_core::ProbeRound::lacks_sources`].
     pub(crate) lacks_sources: AtomicBool,
-    /// See [`walbroker_core::page::PeerMonitor::is_isolated`].
+    /// See [`walbroker_page_core::PeerMonitor::is_isolated`].
     pub(crate) is_isolated: AtomicBool,
-    /// See [`walbroker_core::page::ProbeRound::has_store_error`].
+    /// See [`walbroker_page_core::ProbeRound::has_store_error`].
     pub(crate) has_store_error: AtomicBool,
-    /// See [`walbroker_core::page::PeerMonitor::has_store_failure`].
+    /// See [`walbroker_page_core::PeerMonitor::has_store_failure`].
     pub(crate) has_store_failure: AtomicBool,
     /// Whether the last write of a checkpoint or a merge has failed.
     pub(crate) has_last_write_failed: AtomicBool,
-    /// See [`walbroker_core::page::ProbeRound::is_checkpoint_failing`].
+    /// See [`walbroker_page_core::ProbeRound::is_checkpoint_failing`].
     pub(crate) is_checkpoint_failing: AtomicBool,
     /// The peers that answered the last probes.
     pub(crate) reachable_peers: watch::Sender<BTreeSet<NodeId>>,
@@ -111,7 +111,7 @@ impl Shared {
             && !self.context.shutdown.is_cancelled()
     }
 
-    /// See [`walbroker_core::page::ProbeReply::exit_timeout`].
+    /// See [`walbroker_page_core::ProbeReply::exit_timeout`].
     pub(crate) fn get_exit_timeout(&self) -> Option<Duration> {
         self.context.shutdown.is_cancelled().then(|| {
             let shutdown_time = self.shutdown_time.get_or_init(Instant::now);

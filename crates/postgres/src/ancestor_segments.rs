@@ -7,9 +7,9 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
 use walbroker_core::Lsn;
-use walbroker_core::catalog::TimelineSpec;
 
 use crate::archiving::{has_archive_status, write_local_file};
 use crate::lineage::Lineage;

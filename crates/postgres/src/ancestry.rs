@@ -3,8 +3,8 @@
 //! A new timeline is empty until it is ingested, and a server can leave the lineage before the
 //! timeline that its history names last. Either way, the relevant WAL is in an ancestor.
 
+use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
-use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::PostgresError;

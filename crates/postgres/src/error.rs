@@ -4,8 +4,8 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use walbroker_catalog::MAX_POSTGRES_TIMELINE;
 use walbroker_client::ClientError;
-use walbroker_core::catalog::MAX_POSTGRES_TIMELINE;
 use walbroker_core::{Lsn, SegmentSizeError, TenantId, TimelineId};
 
 use crate::names::SlotName;

@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use walbroker_client::Client;
-use walbroker_core::catalog::{
+use walbroker_catalog::{
     Catalog, ConsumerSpec, MAX_POSTGRES_TIMELINE, TimelineRequest, TimelineSpec,
 };
+use walbroker_client::Client;
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_proto::Identity;
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::iter::successors;
 
+use walbroker_catalog::{CatalogError, TimelineLink, TimelineSpec};
 use walbroker_client::{Client, ClientError};
-use walbroker_core::catalog::{CatalogError, TimelineLink, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_remote_store::StoreError;
 

@@ -3,9 +3,9 @@
 //! Until the timeline has WAL, only the catalog can tell them apart. The link's commit adds
 //! tombstones whose ids are hashes, because a node of any version accepts those.
 
+use walbroker_catalog::{Catalog, CatalogError, Change, TimelineRequest};
 use walbroker_client::Client;
 use walbroker_core::TimelineId;
-use walbroker_core::catalog::{Catalog, CatalogError, Change, TimelineRequest};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::PostgresError;

@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
-use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, TimelineId};
 use xxhash_rust::xxh3::xxh3_128;
 

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use walbroker_client::{Client, ClientError};
-use walbroker_core::catalog::{
+use walbroker_catalog::{
     Catalog, CatalogError, Change, ConsumerSpec, TimelineLink, TimelineRequest, TimelineSpec,
 };
+use walbroker_client::{Client, ClientError};
 use walbroker_core::{Lsn, TenantId, TimelineId};
 
 use crate::PostgresError;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use walbroker_catalog::{CatalogError, TimelineSpec};
 use walbroker_client::{Client, ClientError};
-use walbroker_core::catalog::{CatalogError, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_remote_store::StoreError;
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use walbroker_catalog::{ConsumerSpec, MAX_POSTGRES_TIMELINE, TimelineRequest, TimelineSpec};
 use walbroker_client::{Client, ClientError};
-use walbroker_core::catalog::{ConsumerSpec, MAX_POSTGRES_TIMELINE, TimelineRequest, TimelineSpec};
 use walbroker_core::{NodeId, TenantId, TimelineId};
 use walbroker_remote_store::StoreError;
 

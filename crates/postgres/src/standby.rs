@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_client::progress::{BrokerStatus, Participant, ProgressClient, Reporter};
 use walbroker_client::{Client, ClientError};
-use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::progress::{Incarnation, NodeRole, Progress};
 use walbroker_core::{Lsn, TimelineId};
 

@@ -1,7 +1,7 @@
 //! Conversions for `broker.proto`.
 
 use tonic::Status;
-use walbroker_core::broker::{
+use walbroker_broker_core::{
     BrokerMessage, ClientMessage, LagMetric, NodeView, Participant, Registration, Reporter, Rows,
     TimelineView,
 };

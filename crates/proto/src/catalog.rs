@@ -7,9 +7,7 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use tonic::Status;
-use walbroker_core::catalog::{
-    Batch, ConsumerSpec, NodeSpec, Proposal, TimelineRequest, TimelineSpec,
-};
+use walbroker_catalog::{Batch, ConsumerSpec, NodeSpec, Proposal, TimelineRequest, TimelineSpec};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{
     BatchId, CatalogVersion, ClusterId, Lsn, NodeId, SegmentSize, ShardId, TenantId,

@@ -392,8 +392,8 @@ impl Samples {
                     wait_millis: self.numbers[1] as u32,
                     consumer_bytes: self.numbers[1],
                     slow_consumers: vec![
-                        catalog::ConsumerSpec::Shard(ShardId(self.numbers[0] as u32)),
-                        catalog::ConsumerSpec::External(NodeId(self.numbers[1] as u32)),
+                        ConsumerSpec::Shard(ShardId(self.numbers[0] as u32)),
+                        ConsumerSpec::External(NodeId(self.numbers[1] as u32)),
                     ],
                 }),
                 Response::PeerStatus(Box::new(PeerStatus {

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use walbroker_core::log_node::DetachedSegments;
+use walbroker_core::detached_segments::DetachedSegments;
 use walbroker_core::storage::TailId;
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{Lsn, NodeId, SegmentIndex};

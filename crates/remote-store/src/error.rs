@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use thiserror::Error;
-use walbroker_core::catalog::{BatchError, CatalogError};
+use walbroker_catalog::{BatchError, CatalogError};
 use walbroker_core::{CatalogVersion, ClusterId, NodeId};
 
 const WRONG_STORE_REMEDY: &str = "It is another store, an outdated copy, or restored from a backup. \

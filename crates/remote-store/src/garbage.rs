@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
-use walbroker_core::catalog::{CatalogPosition, NodeState};
+use walbroker_catalog::{CatalogPosition, NodeState};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, TimelineId};
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use walbroker_core::catalog::CatalogPosition;
+use walbroker_catalog::CatalogPosition;
 use walbroker_core::{SegmentIndex, TimelineId};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -4,7 +4,7 @@
 //! one process may write is immutable and is written by conditional create.
 //!
 //! ```
-//! use walbroker_core::catalog::CatalogScope;
+//! use walbroker_catalog::CatalogScope;
 //! use walbroker_remote_store::{CatalogClient, RemoteStore, StoreSettings, initialize_cluster};
 //!
 //! # #[tokio::main(flavor = "current_thread")]
@@ -76,5 +76,5 @@ pub use suspension::Suspension;
 pub use tail_index::{
     read_initial_extents, read_tail_substitution, write_initial_extents, write_tail_substitution,
 };
-pub use walbroker_core::catalog::CatalogScope;
+pub use walbroker_catalog::CatalogScope;
 pub use write_counter::SavedCounter;

@@ -4,7 +4,6 @@ use object_store::PutOptions;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use walbroker_core::NodeId;
-use walbroker_core::log_node::ReplicaSummary;
 
 use crate::envelope::Envelope;
 use crate::keys::PROBES_PREFIX;
@@ -26,19 +25,19 @@ fn format_digests_key(node: NodeId) -> String {
 
 impl RemoteStore {
     /// Replaces the summaries of `node`. They hold lower bounds, so an older object is valid too.
-    pub async fn write_replica_summaries(
+    pub async fn write_replica_summaries<T: Serialize>(
         &self,
         node: NodeId,
-        summaries: &[ReplicaSummary],
+        summaries: &[T],
     ) -> Result<(), StoreError> {
         (self.write_recovery_list(format_summaries_key(node), summaries)).await
     }
 
     /// Returns no summary only if the object of `node` is confirmed to be absent.
-    pub async fn read_replica_summaries(
+    pub async fn read_replica_summaries<T: DeserializeOwned>(
         &self,
         node: NodeId,
-    ) -> Result<Vec<ReplicaSummary>, StoreError> {
+    ) -> Result<Vec<T>, StoreError> {
         self.read_recovery_list(node, format_summaries_key(node))
             .await
     }

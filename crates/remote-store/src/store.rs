@@ -18,7 +18,7 @@ use object_store::path::Path;
 use object_store::{Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use walbroker_core::catalog::CatalogPosition;
+use walbroker_catalog::CatalogPosition;
 use walbroker_core::retry_budget::TRIAL_INTERVAL;
 use walbroker_core::{CatalogVersion, ClusterId};
 

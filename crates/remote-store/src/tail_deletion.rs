@@ -82,8 +82,8 @@ impl CatalogClient {
 
 #[cfg(test)]
 mod tests {
+    use walbroker_catalog::{CatalogScope, Change, NodeRegistration};
     use walbroker_core::Generation;
-    use walbroker_core::catalog::{CatalogScope, Change, NodeRegistration};
     use walbroker_core::progress::NodeRole;
     use walbroker_core::storage::TailId;
 

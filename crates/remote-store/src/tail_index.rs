@@ -3,9 +3,10 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use walbroker_core::NodeId;
-use walbroker_core::log_node::{TailIndex, TailSubstitution};
-use walbroker_core::storage::TailId;
+use walbroker_core::storage::{TailId, TailIndex};
 
 use crate::catalog::replace_file;
 use crate::directory::sync_ancestors;
@@ -70,21 +71,20 @@ impl RemoteStore {
 /// Durably stores what the first start after a recovery applies to the disk's extents. It blocks.
 pub fn write_tail_substitution(
     directory: &Path,
-    substitution: &TailSubstitution,
+    substitution: &impl Serialize,
 ) -> Result<(), StoreError> {
     write_substitution(directory, SUBSTITUTION_FILE_NAME, substitution)
 }
 
 /// Inverts [`write_tail_substitution`]. A recovery by version 0.4.0 has written none.
-pub fn read_tail_substitution(directory: &Path) -> Result<TailSubstitution, StoreError> {
+pub fn read_tail_substitution<T: DeserializeOwned + Default>(
+    directory: &Path,
+) -> Result<T, StoreError> {
     read_substitution(directory, SUBSTITUTION_FILE_NAME)
 }
 
 /// Records `extents` at a disk's first start under this release, before a rewrite replaces them.
-pub fn write_initial_extents(
-    directory: &Path,
-    extents: &TailSubstitution,
-) -> Result<(), StoreError> {
+pub fn write_initial_extents(directory: &Path, extents: &impl Serialize) -> Result<(), StoreError> {
     match directory.join(INITIAL_EXTENTS_FILE_NAME).try_exists() {
         Ok(false) => write_substitution(directory, INITIAL_EXTENTS_FILE_NAME, extents),
         _ => Ok(()),
@@ -92,7 +92,7 @@ pub fn write_initial_extents(
 }
 
 /// Inverts [`write_initial_extents`]. A missing or damaged file counts as empty.
-pub fn read_initial_extents(directory: &Path) -> TailSubstitution {
+pub fn read_initial_extents<T: DeserializeOwned + Default>(directory: &Path) -> T {
     read_substitution(directory, INITIAL_EXTENTS_FILE_NAME)
         .inspect_err(|error| tracing::warn!(%error, "ignoring the extents of version 0.4.0"))
         .unwrap_or_default()
@@ -101,7 +101,7 @@ pub fn read_initial_extents(directory: &Path) -> TailSubstitution {
 fn write_substitution(
     directory: &Path,
     name: &str,
-    substitution: &TailSubstitution,
+    substitution: &impl Serialize,
 ) -> Result<(), StoreError> {
     let path = directory.join(name);
     replace_file(&path, &SUBSTITUTION_ENVELOPE.encode_value(substitution))
@@ -109,11 +109,14 @@ fn write_substitution(
         .map_err(|cause| StoreError::Io { path, cause })
 }
 
-fn read_substitution(directory: &Path, name: &str) -> Result<TailSubstitution, StoreError> {
+fn read_substitution<T: DeserializeOwned + Default>(
+    directory: &Path,
+    name: &str,
+) -> Result<T, StoreError> {
     let path = directory.join(name);
     match std::fs::read(&path) {
         Ok(content) => SUBSTITUTION_ENVELOPE.decode_value(name, &content),
-        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(TailSubstitution::default()),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(T::default()),
         Err(cause) => Err(StoreError::Io { path, cause }),
     }
 }

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use walbroker_core::NodeId;
-use walbroker_core::log_node::TailIndex;
 use walbroker_core::storage::TailId;
+use walbroker_core::storage::TailIndex;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::blocking::run_blocking;

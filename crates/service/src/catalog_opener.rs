@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::timeout;
 use walbroker_client::internal::identify_store;
-use walbroker_core::health::{FleetHealth, NodeReport};
+use walbroker_health::{FleetHealth, NodeReport};
 use walbroker_proto::v1::GetFleetHealthRequest;
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::{Identity, Transport};

@@ -12,9 +12,9 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
+use walbroker_catalog::registration::ProbeResult;
+use walbroker_catalog::{Catalog, NodeRegistration, NodeSpec, NodeState};
 use walbroker_core::NodeId;
-use walbroker_core::admission::ProbeResult;
-use walbroker_core::catalog::{Catalog, NodeRegistration, NodeSpec, NodeState};
 use walbroker_proto::v1::node_client::NodeClient;
 use walbroker_proto::v1::{
     IdentifyPeerRequest, IdentifyProcessRequest, IdentifyProcessResponse, node_server,

@@ -1,10 +1,10 @@
-//! Registers a starting node in the catalog, under the rules of [`walbroker_core::admission`].
+//! Registers a starting node in the catalog, under the rules of [`walbroker_catalog::registration`].
 
 use std::time::Duration;
 
+use walbroker_catalog::registration::{DiskState, ProbeResult, ProbeResults, RegistrationRequest};
+use walbroker_catalog::{Catalog, CatalogError, Change};
 use walbroker_core::Generation;
-use walbroker_core::admission::{DiskState, ProbeResult, ProbeResults, RegistrationRequest};
-use walbroker_core::catalog::{Catalog, CatalogError, Change};
 use walbroker_remote_store::{CatalogClient, StoreError, retry_transient};
 
 use crate::{FleetSettings, NodeServer, limits};

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tracing_subscriber::filter::Targets;
+use walbroker_catalog::NodeRegistration;
 use walbroker_core::NodeId;
-use walbroker_core::catalog::NodeRegistration;
-use walbroker_core::log_node::TICK_INTERVAL;
 use walbroker_core::progress::NodeRole;
+use walbroker_core::timeouts::TICK_INTERVAL;
 use walbroker_proto::TransportSettings;
 
 use crate::LogFormat;

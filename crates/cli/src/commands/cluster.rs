@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use walbroker_harness::cluster::{
+use walbroker_local_cluster::{
     ClusterSettings, LocalCluster, NodeName, compute_shared_cache_bytes,
 };
 use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};

@@ -1,14 +1,19 @@
 //! One module per command.
 
+#[cfg(feature = "harness")]
 mod bench;
 mod certs;
+#[cfg(feature = "harness")]
 mod check;
 mod cluster;
+#[cfg(feature = "harness")]
 mod demo;
 mod fleet;
+#[cfg(feature = "harness")]
 mod load;
 mod page;
 mod postgres;
+#[cfg(feature = "harness")]
 mod scenario;
 mod status;
 mod store;
@@ -22,11 +27,12 @@ use walbroker_page_server::{PageServerSettings, run_page_server};
 use walbroker_proto::Identity;
 
 pub(crate) use self::postgres::find_restore_exit_code;
-use crate::runtime::{run_client, run_node, run_parallel};
+use crate::runtime::{run_client, run_node};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Run a small cluster under load, kill a log node and the broker, and check the promises
+    #[cfg(feature = "harness")]
     Demo(crate::output::OutputArguments),
     /// Initialize a cluster, or run one on this machine
     #[command(subcommand)]
@@ -55,13 +61,17 @@ pub(crate) enum Command {
     Store(store::Command),
     /// Measure one component
     #[command(subcommand)]
+    #[cfg(feature = "harness")]
     Bench(bench::Command),
     /// Run fault scenarios and check the promises
     #[command(subcommand)]
+    #[cfg(feature = "harness")]
     Scenario(scenario::Command),
     /// Offer a scenario's load to a running cluster, and record its history
+    #[cfg(feature = "harness")]
     Load(load::Arguments),
     /// Check the recorded history of a run against the promises
+    #[cfg(feature = "harness")]
     Check(check::Arguments),
     /// Run a broker
     Broker(Box<BrokerSettings>),
@@ -73,6 +83,7 @@ pub(crate) enum Command {
 
 pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        #[cfg(feature = "harness")]
         Command::Demo(output) => run_client(demo::run_command(output)),
         Command::Cluster(command) => run_client(cluster::run_command(command)),
         Command::Status(arguments) => run_client(status::run_command(arguments)),
@@ -83,12 +94,17 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Node(command) => run_client(fleet::run_node_command(command)),
         Command::Store(command) => run_client(store::run_command(command)),
         Command::Rebalance(arguments) => run_client(fleet::run_rebalance(arguments)),
+        #[cfg(feature = "harness")]
         Command::Bench(command @ bench::Command::Sessions(_)) => {
-            run_parallel(bench::run_command(command))
+            crate::runtime::run_parallel(bench::run_command(command))
         }
+        #[cfg(feature = "harness")]
         Command::Bench(command) => run_client(bench::run_command(command)),
+        #[cfg(feature = "harness")]
         Command::Scenario(command) => scenario::run_command(command),
+        #[cfg(feature = "harness")]
         Command::Load(arguments) => load::run_command(arguments),
+        #[cfg(feature = "harness")]
         Command::Check(arguments) => check::run_command(arguments),
         Command::Broker(settings) => run_node(settings.node.clone(), Identity::Broker, |context| {
             run_broker(*settings, context)

@@ -7,7 +7,7 @@ use serde_json::json;
 use tokio::io::AsyncReadExt;
 use walbroker_client::Client;
 use walbroker_core::Lsn;
-use walbroker_core::page::{PAGE_SIZE, Record};
+use walbroker_page_core::{PAGE_SIZE, Record};
 
 use super::timeline::{TimelineArguments, append_input, open_input};
 use crate::output::write_output;

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use backon::{ConstantBuilder, Retryable};
+use walbroker_catalog::ConsumerSpec;
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::TimelineId;
-use walbroker_core::catalog::ConsumerSpec;
 use walbroker_postgres::{
     PostgresError, PrefetchDirectory, PrimarySettings, TimelineSettings, WalFile, format_lsn,
 };

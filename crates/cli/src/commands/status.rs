@@ -2,14 +2,14 @@
 
 use bytesize::ByteSize;
 use serde::Serialize;
-use walbroker_client::{Client, ClientError, ClientSettings};
-use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
-use walbroker_core::fleet::{
+use walbroker_catalog::fleet::{
     FleetGoal, Outage, UnfinishedChange, find_outage, find_unfinished_change,
 };
-use walbroker_core::health::{Finding, FleetHealth, HealthState, NodeHealth};
+use walbroker_catalog::{Catalog, NodeSpec, NodeState};
+use walbroker_client::{Client, ClientError, ClientSettings};
 use walbroker_core::progress::{NodeLoad, NodeRole};
 use walbroker_core::{CatalogVersion, ClusterId, TimelineId};
+use walbroker_health::{Finding, FleetHealth, HealthState, NodeHealth};
 use walbroker_proto::v1::GetFleetHealthRequest;
 use walbroker_proto::{Transport, format_error_chain};
 

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
-use walbroker_client::{Client, ClientSettings};
-use walbroker_core::catalog::{
+use walbroker_catalog::{
     CatalogPosition, CatalogScope, ConsumerSpec, NodeSpec, NodeState, TimelineSpec,
 };
-use walbroker_core::page::CheckpointView;
+use walbroker_client::{Client, ClientSettings};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, SegmentIndex, ShardId, TimelineId};
+use walbroker_page_core::CheckpointView;
 use walbroker_remote_store::checkpoints::ShardView;
 use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
+use walbroker_catalog::{CatalogPosition, NodeSpec, TimelineSpec};
 use walbroker_client::internal::fetch_dependency_report;
 use walbroker_client::{Client, ReplicaStates};
-use walbroker_core::catalog::{CatalogPosition, NodeSpec, TimelineSpec};
-use walbroker_core::health::TailReference;
 use walbroker_core::{Lsn, NodeId};
+use walbroker_health::TailReference;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 

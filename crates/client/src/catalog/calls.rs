@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
-use walbroker_core::catalog::{Batch, Change, NodeSpec, Proposal};
+use walbroker_catalog::{Batch, Change, NodeSpec, Proposal};
 use walbroker_core::links::{HedgePolicy, HedgeSettings};
 use walbroker_core::{CatalogVersion, ClusterId};
 use walbroker_proto::catalog::MAX_BULK_BYTES;

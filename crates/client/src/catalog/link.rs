@@ -9,7 +9,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tonic::{Status, Streaming};
-use walbroker_core::catalog::chain::{ChainStatus, LinkMessage, LinkPeer, StoredBatch};
+use walbroker_catalog::chain::{ChainStatus, LinkMessage, LinkPeer, StoredBatch};
 use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_proto::v1::ChainUpdate;
 use walbroker_remote_store::CatalogFollower;

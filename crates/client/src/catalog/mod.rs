@@ -9,7 +9,7 @@ mod watch;
 
 use std::sync::Arc;
 
-use walbroker_core::catalog::Catalog;
+use walbroker_catalog::Catalog;
 
 pub use self::link::{ChainLink, receive_update};
 pub(crate) use self::lookups::TimelineLookups;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
-use walbroker_core::catalog::{Catalog, Proposal, RELAY_RING_COUNT};
+use walbroker_catalog::{Catalog, Proposal, RELAY_RING_COUNT};
 use walbroker_core::{Backoff, CatalogVersion, NodeId};
 use walbroker_proto::Transport;
 use walbroker_proto::catalog::MAX_BULK_BYTES;

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, Streaming};
-use walbroker_core::catalog::{Catalog, Proposal};
+use walbroker_catalog::{Catalog, Proposal};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{Backoff, CatalogVersion};
 use walbroker_proto::Transport;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use walbroker_core::consumer::ConsumerSettings;
+use walbroker_client_core::consumer::ConsumerSettings;
 
 /// The failover flags of a program that embeds a [`super::LogConsumer`].
 #[derive(Clone, Debug, clap::Args)]

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::Sleep;
-use walbroker_core::catalog::{Catalog, ConsumerSpec, TimelineSpec};
-use walbroker_core::consumer::{
+use walbroker_catalog::{Catalog, ConsumerSpec, TimelineSpec};
+use walbroker_client_core::consumer::{
     Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError, MissingSources,
 };
 use walbroker_core::{Lsn, NodeId, Term, TimelineId};

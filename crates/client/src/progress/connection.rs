@@ -9,7 +9,7 @@ use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::time::{sleep, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Code, Status, Streaming};
-use walbroker_core::broker::{BrokerMessage, Participant};
+use walbroker_broker_core::{BrokerMessage, Participant};
 use walbroker_core::timeouts::BROKER_SILENCE_TIMEOUT;
 use walbroker_proto::v1::broker_client::BrokerClient;
 use walbroker_proto::v1::{BrokerSessionRequest, BrokerSessionResponse};

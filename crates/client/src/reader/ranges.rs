@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::Instant;
+use walbroker_client_core::reader::{Operation, Outcome, get_poll_delay};
 use walbroker_core::protocol::MAX_CHUNK_BYTES;
-use walbroker_core::reader::{Operation, Outcome, get_poll_delay};
 use walbroker_core::{Lsn, TimelineId};
 
 use super::LogReader;

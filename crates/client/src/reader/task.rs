@@ -7,10 +7,12 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use tonic::Code;
+use walbroker_client_core::reader::{
+    Operation, OperationId, Outcome, ReadError, Reader, ReplicaFailure,
+};
 use walbroker_core::links::LinkEvent;
 use walbroker_core::progress::NodeLoad;
 use walbroker_core::protocol::Response;
-use walbroker_core::reader::{Operation, OperationId, Outcome, ReadError, Reader, ReplicaFailure};
 use walbroker_core::{Instant, NodeId, TimelineId};
 use walbroker_remote_store::CatalogClient;
 

@@ -9,7 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
-use walbroker_core::catalog::Catalog;
+use walbroker_catalog::Catalog;
 use walbroker_core::protocol::{Hello, Response};
 use walbroker_core::{Backoff, NodeId};
 use walbroker_proto::log::{OpenError, ResponseReceiver, open_framed_session, open_session};

@@ -9,12 +9,12 @@ use futures::future::OptionFuture;
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
 use tokio::time::{Instant, Sleep};
-use walbroker_core::catalog::{Catalog, CatalogError, TimelineSpec};
-use walbroker_core::links::LinkEvent;
-use walbroker_core::protocol::{Candidacy, Refusal, Request, RequestBody, Response, SessionRole};
-use walbroker_core::writer::{
+use walbroker_catalog::{Catalog, CatalogError, TimelineSpec};
+use walbroker_client_core::writer::{
     BatchIntervalController, MAX_BUFFER_BYTES, Writer, WriterError, WriterEvent, WriterSettings,
 };
+use walbroker_core::links::LinkEvent;
+use walbroker_core::protocol::{Candidacy, Refusal, Request, RequestBody, Response, SessionRole};
 use walbroker_core::{Lsn, TimelineId, WriterId};
 use walbroker_proto::log::BatchItem;
 use walbroker_proto::{Identity, Transport};
@@ -66,7 +66,7 @@ impl Default for WriterOptions {
 ///
 /// ```no_run
 /// use walbroker_client::{Client, ClientError, WriterOptions};
-/// use walbroker_core::writer::WriterEvent;
+/// use walbroker_client_core::writer::WriterEvent;
 ///
 /// # async fn run_example(client: Client, timelines: Vec<walbroker_core::TimelineId>) -> Result<(), ClientError> {
 /// let mut writer = client.create_batch_writer(WriterOptions::default());

@@ -1,4 +1,4 @@
-//! Drivers of [`walbroker_core::writer`].
+//! Drivers of [`walbroker_client_core::writer`].
 
 mod batch;
 mod handle;

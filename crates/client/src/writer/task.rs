@@ -8,8 +8,8 @@ use futures::future::OptionFuture;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
+use walbroker_client_core::writer::WriterEvent;
 use walbroker_core::protocol::Refusal;
-use walbroker_core::writer::WriterEvent;
 use walbroker_core::{Lsn, Term, TimelineId};
 
 use super::BatchWriter;

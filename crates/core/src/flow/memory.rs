@@ -156,7 +156,7 @@ impl MemoryBudget {
     }
 
     /// Returns the sum of the reservations of `account`.
-    pub(crate) fn get_used_bytes(&self, account: Account) -> u64 {
+    pub fn get_used_bytes(&self, account: Account) -> u64 {
         self.lock_ledger().get_used_bytes(account)
     }
 

@@ -7,5 +7,5 @@ mod token_bucket;
 
 pub use self::fair_queue::{FairQueue, QueuePosition};
 pub use self::memory::{Account, MemoryBudget, MemoryOwner, Reservation};
-pub(crate) use self::tenant_usage::TenantUsage;
+pub use self::tenant_usage::TenantUsage;
 pub use self::token_bucket::TokenBucket;

@@ -1,7 +1,6 @@
 //! The messages by which a log node limits a writer. See `docs/overload.md`.
 
-use crate::catalog::ConsumerSpec;
-use crate::{Lsn, MembershipVersion, Term};
+use crate::{ConsumerSpec, Lsn, MembershipVersion, Term};
 
 /// Returns the work that `message_count` requests with `byte_count` log bytes cause. A request takes
 /// as much processor time as 1 KiB of log.

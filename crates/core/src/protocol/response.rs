@@ -105,7 +105,7 @@ pub struct Forward {
 
 impl ReplyBody {
     /// Replaces the ids of other writers by zero, because an id permits appending in its term.
-    pub(crate) fn hide_writer_ids(&mut self) {
+    pub fn hide_writer_ids(&mut self) {
         let hide_id =
             |promise: &mut TermPromise| promise.writer = promise.writer.and(Some(WriterId(0)));
         match self {

@@ -1,5 +1,5 @@
 //! The safety rules of a replica, as small values that a model checker or another log node
-//! implementation can use without [`crate::log_node`].
+//! implementation can use without `walbroker-log-node-core`.
 
 mod acceptor;
 mod commit;

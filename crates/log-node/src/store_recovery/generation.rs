@@ -6,7 +6,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::Context;
-use walbroker_core::catalog::Catalog;
+use walbroker_catalog::Catalog;
 use walbroker_core::{Generation, NodeId};
 use walbroker_remote_store::{HistoryFile, RemoteStore, StoreError, retry_transient};
 

@@ -7,9 +7,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
-use walbroker_core::log_node::{TailIndex, TailSubstitution, list_stored_replicas};
 use walbroker_core::storage::{StoredState, TailId};
 use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_log_node_core::{TailIndex, TailSubstitution, list_stored_replicas};
 use walbroker_remote_store::keys::{TAILS_PREFIX, format_tail_prefix, parse_tail_key};
 use walbroker_remote_store::{RemoteStore, StoreError, StoredObject, retry_transient};
 

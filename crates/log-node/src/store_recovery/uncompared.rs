@@ -3,8 +3,8 @@
 //! Such bytes can be the only copy of acknowledged log, or a faulty writer's second content.
 
 use tokio::sync::OnceCell;
+use walbroker_catalog::Catalog;
 use walbroker_core::NodeId;
-use walbroker_core::catalog::Catalog;
 use walbroker_core::progress::NodeRole;
 use walbroker_remote_store::{
     DigestMatch, DigestSet, ObjectReference, RemoteStore, StoreError, retry_transient,

@@ -9,14 +9,12 @@ use anyhow::{Context, bail};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::task::spawn_blocking;
+use walbroker_catalog::NodeState;
 use walbroker_client::LogReader;
 use walbroker_core::SegmentIndex;
-use walbroker_core::catalog::NodeState;
-use walbroker_core::health::Cause;
-use walbroker_core::log_node::{
-    Completion, DetachedSegmentState, DetachedSegments, WrittenSegment,
-};
 use walbroker_core::store_verification::ObjectDigest;
+use walbroker_health::Cause;
+use walbroker_log_node_core::{Completion, DetachedSegmentState, DetachedSegments, WrittenSegment};
 use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{DetachedFile, ObjectReference, StoreError, compute_segment_digest};
 

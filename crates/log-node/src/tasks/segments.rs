@@ -4,8 +4,8 @@ use anyhow::Context;
 use bytes::Bytes;
 use tokio::sync::SemaphorePermit;
 use walbroker_core::SegmentIndex;
-use walbroker_core::log_node::{Completion, ReadPlan, UploadOutcome, WrittenSegment};
 use walbroker_core::store_verification::ObjectDigest;
+use walbroker_log_node_core::{Completion, ReadPlan, UploadOutcome, WrittenSegment};
 use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{ObjectReference, StoreError, compute_segment_digest};
 

@@ -1,7 +1,7 @@
 //! Sectors that fail with EIO, and a last frame that is invalid.
 
 use walbroker_core::Lsn;
-use walbroker_core::log_node::DiskVerification;
+use walbroker_core::storage::DiskVerification;
 
 use super::corruption::{REBOOTED, edit_files};
 use super::fixture::Fixture;

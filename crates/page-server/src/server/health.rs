@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use walbroker_core::Instant;
-use walbroker_core::health::{PageServerFacts, ProcessFacts, StallTracker};
+use walbroker_health::{PageServerFacts, ProcessFacts, StallTracker};
 
 use super::Server;
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tokio::time::Instant;
 use tonic::Status;
-use walbroker_core::page::PageLookup;
 use walbroker_core::{Lsn, TenantId, TimelineId};
+use walbroker_page_core::PageLookup;
 use walbroker_remote_store::checkpoints::PageKey;
 
 use super::{Reply, Server};

@@ -3,7 +3,7 @@
 use tokio::sync::watch;
 use tonic::Status;
 use walbroker_core::ShardId;
-use walbroker_core::page::{
+use walbroker_page_core::{
     CheckpointRequest, CheckpointStatus, PageServerEvent, ShardCommand, TaskEvent, TaskId,
 };
 use walbroker_proto::v1::HotPage;

@@ -5,8 +5,8 @@ mod segments;
 use std::ops::Range;
 
 use bytes::Bytes;
+use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
-use walbroker_core::catalog::TimelineSpec;
 use walbroker_core::{Lsn, SegmentSize};
 
 pub(crate) use self::segments::{

@@ -1,9 +1,9 @@
 //! Inspects and builds a server's own segment files.
 
 use bytes::Bytes;
+use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
 use walbroker_core::Lsn;
-use walbroker_core::catalog::TimelineSpec;
 
 use super::{
     CONTINUATION_FLAG, FIELD_BYTES, NextRecord, PAGE_ADDRESS_OFFSET, PAGE_FLAGS_OFFSET,

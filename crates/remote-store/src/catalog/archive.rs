@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use walbroker_catalog::{ARCHIVE_BLOCK_ID_COUNT, Archival, Catalog, TombstoneArchive};
 use walbroker_core::TimelineId;
-use walbroker_core::catalog::{ARCHIVE_BLOCK_ID_COUNT, Archival, Catalog, TombstoneArchive};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::blocking::run_blocking;

@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use walbroker_core::catalog::TombstoneArchive;
+use walbroker_catalog::TombstoneArchive;
 use walbroker_core::{Backoff, TimelineId};
 
 use super::archive::{decode_archive, format_key};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use walbroker_catalog::{MAX_TOMBSTONE_COUNT, Proposal};
 use walbroker_core::CatalogVersion;
-use walbroker_core::catalog::{MAX_TOMBSTONE_COUNT, Proposal};
 
 use super::follower::CatalogFollower;
 use crate::StoreError;

@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use walbroker_core::catalog::{Batch, Catalog, CatalogScope};
+use walbroker_catalog::{Batch, Catalog, CatalogScope};
 use walbroker_core::{NodeId, TimelineId};
 
 use super::deletion_log::append_deletions;

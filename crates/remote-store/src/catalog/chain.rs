@@ -10,10 +10,8 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutOptions;
-use walbroker_core::catalog::chain::{BatchRead, CommitInputs, ReadEnd, StoredBatch};
-use walbroker_core::catalog::{
-    Batch, BatchError, Catalog, CatalogPosition, CatalogScope, NodeSpec,
-};
+use walbroker_catalog::chain::{BatchRead, CommitInputs, ReadEnd, StoredBatch};
+use walbroker_catalog::{Batch, BatchError, Catalog, CatalogPosition, CatalogScope, NodeSpec};
 use walbroker_core::{CatalogVersion, ClusterId, Generation, NodeId, TimelineId};
 
 use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};

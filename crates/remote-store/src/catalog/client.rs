@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::Instant;
-use walbroker_core::catalog::chain::CommitOutcome;
-use walbroker_core::catalog::{Batch, Catalog, CatalogError, CatalogScope, Change, Proposal};
+use walbroker_catalog::chain::CommitOutcome;
+use walbroker_catalog::{Batch, Catalog, CatalogError, CatalogScope, Change, Proposal};
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use super::cache::CatalogCache;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use walbroker_catalog::chain::CommitOutcome;
+use walbroker_catalog::{MAX_CHANGES_PER_COMMIT, Proposal};
 use walbroker_core::Backoff;
-use walbroker_core::catalog::chain::CommitOutcome;
-use walbroker_core::catalog::{MAX_CHANGES_PER_COMMIT, Proposal};
 
 use super::chain::CREATE_RETRY_DELAYS_MS;
 use super::follower::CatalogFollower;

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
-use walbroker_core::Instant;
-use walbroker_core::catalog::BatchError;
-use walbroker_core::catalog::chain::{
+use walbroker_catalog::BatchError;
+use walbroker_catalog::chain::{
     CatalogChain, ChainAction, ChainError, CommitOutcome, LinkId, LinkMessage, RequestNumber,
     StoredBatch,
 };
+use walbroker_core::Instant;
 
 use super::follower::CatalogFollower;
 use crate::StoreError;

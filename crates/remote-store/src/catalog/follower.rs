@@ -10,10 +10,10 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
-use walbroker_core::catalog::chain::{
+use walbroker_catalog::chain::{
     CatalogChain, ChainHealth, LinkId, LinkMessage, LinkPeer, RequestNumber,
 };
-use walbroker_core::catalog::{Batch, Catalog, CatalogScope};
+use walbroker_catalog::{Batch, Catalog, CatalogScope};
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use super::archiver::Archiver;

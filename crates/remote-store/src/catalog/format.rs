@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use walbroker_core::catalog::{Batch, CatalogPosition};
+use walbroker_catalog::{Batch, CatalogPosition};
 use walbroker_core::{BatchId, CatalogVersion};
 
 use crate::StoreError;
@@ -101,8 +101,8 @@ mod tests {
     use proptest::prelude::*;
     use proptest::sample::Index;
     use proptest::test_runner::RngSeed;
+    use walbroker_catalog::{Catalog, Change, NodeRegistration, TimelineRequest};
     use walbroker_core::NodeId;
-    use walbroker_core::catalog::{Catalog, Change, NodeRegistration, TimelineRequest};
     use walbroker_core::progress::NodeRole;
     use xxhash_rust::xxh3::xxh3_64;
 

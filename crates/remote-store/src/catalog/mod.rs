@@ -27,5 +27,5 @@ pub use recovery::{read_cached_catalog, write_cached_catalog};
 pub use remote::{
     CatalogCommitters, CatalogNodes, CatalogQuery, CatalogVersionSource, ForwardingError,
 };
-pub use walbroker_core::catalog::MAX_CHANGES_PER_COMMIT;
-pub use walbroker_core::catalog::chain::CommitOutcome;
+pub use walbroker_catalog::MAX_CHANGES_PER_COMMIT;
+pub use walbroker_catalog::chain::CommitOutcome;

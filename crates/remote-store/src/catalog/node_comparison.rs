@@ -1,8 +1,8 @@
 //! Compares the chain in a client's store with that of the running nodes.
 
 use futures::FutureExt;
+use walbroker_catalog::CatalogPosition;
 use walbroker_core::CatalogVersion;
-use walbroker_core::catalog::CatalogPosition;
 
 use super::follower::CatalogFollower;
 use super::remote::ForwardingError;
@@ -95,8 +95,8 @@ impl CatalogFollower {
 #[cfg(test)]
 mod tests {
     use futures::future::{BoxFuture, ready};
+    use walbroker_catalog::{Catalog, CatalogScope, Change, NodeRegistration, Proposal};
     use walbroker_core::NodeId;
-    use walbroker_core::catalog::{Catalog, CatalogScope, Change, NodeRegistration, Proposal};
     use walbroker_core::progress::NodeRole;
 
     use super::*;

@@ -1,6 +1,6 @@
 //! The common commits.
 
-use walbroker_core::catalog::{
+use walbroker_catalog::{
     Change, NodeRegistration, NodeState, Proposal, TimelineRequest, TimelineSpec,
 };
 use walbroker_core::{Generation, NodeId, ShardId, TimelineId};

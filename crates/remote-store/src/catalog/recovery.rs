@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
+use walbroker_catalog::{Catalog, CatalogPosition, CatalogScope};
 use walbroker_core::CatalogVersion;
-use walbroker_core::catalog::{Catalog, CatalogPosition, CatalogScope};
 
 use super::archive_copy::read_archived_timelines;
 use super::cache::CatalogCache;
@@ -136,8 +136,8 @@ impl RemoteStore {
 #[cfg(test)]
 mod tests {
     use object_store::PutOptions;
+    use walbroker_catalog::{Change, NodeRegistration, NodeState};
     use walbroker_core::NodeId;
-    use walbroker_core::catalog::{Change, NodeRegistration, NodeState};
     use walbroker_core::progress::NodeRole;
 
     use super::*;

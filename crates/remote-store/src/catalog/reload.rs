@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use walbroker_core::catalog::Catalog;
+use walbroker_catalog::Catalog;
 
 use super::follower::CatalogFollower;
 use crate::StoreError;

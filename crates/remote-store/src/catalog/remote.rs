@@ -1,8 +1,8 @@
 //! What a [`super::CatalogClient`] needs from the nodes. The `walbroker-client` crate implements it.
 
 use futures::future::BoxFuture;
-use walbroker_core::catalog::chain::CommitOutcome;
-use walbroker_core::catalog::{Catalog, CatalogPosition, Proposal};
+use walbroker_catalog::chain::CommitOutcome;
+use walbroker_catalog::{Catalog, CatalogPosition, Proposal};
 use walbroker_core::{CatalogVersion, TimelineId};
 
 use crate::StoreError;

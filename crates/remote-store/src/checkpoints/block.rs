@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use walbroker_core::page::is_valid_delta;
 use walbroker_core::{ShardId, TimelineId};
+use walbroker_page_core::is_valid_delta;
 
 use super::run::{BlockEntry, RunId};
 use crate::envelope::Envelope;

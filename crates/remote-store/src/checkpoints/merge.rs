@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::task::coop::consume_budget;
-use walbroker_core::page::{CheckpointView, PAGE_SIZE, ReplayPosition, has_page_image};
+use walbroker_page_core::{CheckpointView, PAGE_SIZE, ReplayPosition, has_page_image};
 
 use super::batch::PageBatch;
 use super::block::PageKey;

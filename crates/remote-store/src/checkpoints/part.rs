@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use walbroker_core::page::{DeltaMerger, has_page_image};
 use walbroker_core::{Lsn, TimelineId};
+use walbroker_page_core::{DeltaMerger, has_page_image};
 
 use super::block::{BLOCK_ENVELOPE, PageKey};
 use super::page_list::{MAX_CHUNK_PAGE_COUNT, PageChunk};

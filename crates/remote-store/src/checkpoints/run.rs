@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use walbroker_core::page::ReplayPosition;
 use walbroker_core::{Lsn, ShardId, TimelineId};
+use walbroker_page_core::ReplayPosition;
 
 use super::block::PageKey;
 use super::list_budget::ListReservation;

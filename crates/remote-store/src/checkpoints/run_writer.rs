@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::consume_budget;
 use tokio::task::{JoinError, JoinSet};
 use walbroker_core::ShardId;
-use walbroker_core::page::{Checkpoint, ReplayPosition};
+use walbroker_page_core::{Checkpoint, ReplayPosition};
 
 use super::batch::{PageBatch, PageContent};
 use super::block::PageKey;

@@ -12,10 +12,10 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use tempfile::TempDir;
-use walbroker_core::page::{
+use walbroker_core::{CatalogVersion, Generation, Lsn, NodeId, ShardId};
+use walbroker_page_core::{
     Checkpoint, PAGE_SIZE, PageChanges, PageDelta, ReplayPosition, TimelineCheckpoint, apply_delta,
 };
-use walbroker_core::{CatalogVersion, Generation, Lsn, NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::{BLOCK_ENVELOPE, Block};

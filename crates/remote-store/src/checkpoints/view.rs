@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use itertools::Itertools;
-use walbroker_core::page::{CheckpointView, ReplayPosition, RunSize};
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{CatalogVersion, Lsn, ShardId, TimelineId};
+use walbroker_page_core::{CheckpointView, ReplayPosition, RunSize};
 
 use super::block::PageKey;
 use super::manifest::{StoredManifest, format_manifest_key};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tokio::sync::{Mutex, MutexGuard, OnceCell, watch};
 use walbroker_core::CatalogVersion;
-use walbroker_core::page::{Checkpoint, plan_compaction};
+use walbroker_page_core::{Checkpoint, plan_compaction};
 
 use self::verification::VerifiedManifest;
 use super::manifest::{Claimant, MANIFEST_ENVELOPE, Manifest, format_manifest_key};

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use object_store::PutOptions;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use walbroker_core::health::StoreFailure;
 use walbroker_core::retry_budget::{
     Admission, BudgetedRequest, ReadBudget, RetryBudget, TRIAL_INTERVAL,
 };
+use walbroker_health::StoreFailure;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::keys::PROBES_PREFIX;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use tonic::Status;
-use walbroker_core::catalog::Proposal;
+use walbroker_catalog::Proposal;
 use walbroker_proto::v1::{ChangeCatalogRequest, ChangeCatalogResponse};
 use walbroker_remote_store::{CatalogFollower, CommitOutcome, StoreError, encode_batch};
 

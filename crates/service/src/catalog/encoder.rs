@@ -4,8 +4,8 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use tokio::sync::Mutex;
+use walbroker_catalog::CatalogView;
 use walbroker_core::CatalogVersion;
-use walbroker_core::catalog::CatalogView;
 use walbroker_proto::v1::CatalogUpdate;
 use walbroker_remote_store::{MAX_INLINE_TIMELINES, encode_batch, run_work};
 

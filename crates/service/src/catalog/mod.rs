@@ -202,8 +202,8 @@ impl CatalogRelay for CatalogService {
 mod tests {
     use std::time::Duration;
 
+    use walbroker_catalog::CatalogScope;
     use walbroker_client::{Client, ClientSettings};
-    use walbroker_core::catalog::CatalogScope;
     use walbroker_core::flow::MemoryOwner;
     use walbroker_remote_store::{RemoteStore, initialize_cluster};
 

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::{Status, Streaming};
-use walbroker_core::catalog::{Catalog, CatalogView};
+use walbroker_catalog::{Catalog, CatalogView};
 use walbroker_core::flow::Reservation;
 use walbroker_core::{CatalogVersion, TimelineId};
 use walbroker_proto::Identity;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::{oneshot, watch};
 use walbroker_core::TimelineId;
-use walbroker_core::health::{Cause, Finding, ProcessFacts};
+use walbroker_health::{Cause, Finding, ProcessFacts};
 
 use self::metrics::ProblemCollector;
 pub use self::monitor::HealthMonitor;

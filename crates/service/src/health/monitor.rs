@@ -13,11 +13,11 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 use walbroker_client::internal::identify_store;
-use walbroker_core::health::{
+use walbroker_core::{NodeId, SegmentIndex, TenantId, TimelineId};
+use walbroker_health::{
     Cause, Finding, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL, ReplicaDetail, ReportReceipt,
     Roster, TimelineFinding, diagnose_process,
 };
-use walbroker_core::{NodeId, SegmentIndex, TenantId, TimelineId};
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::node_health_server::{NodeHealth, NodeHealthServer};
 use walbroker_proto::v1::{
@@ -344,7 +344,7 @@ impl NodeHealth for HealthMonitor {
 
 #[cfg(test)]
 mod tests {
-    use walbroker_core::catalog::CatalogScope;
+    use walbroker_catalog::CatalogScope;
     use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
 
     use super::*;

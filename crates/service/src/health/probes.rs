@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
+use walbroker_catalog::NodeSpec;
 use walbroker_core::NodeId;
-use walbroker_core::catalog::NodeSpec;
-use walbroker_core::health::Roster;
+use walbroker_health::Roster;
 use walbroker_proto::v1::IdentifyProcessRequest;
 use walbroker_proto::v1::node_client::NodeClient;
 use walbroker_proto::{Identity, Transport};
@@ -86,8 +86,8 @@ pub(super) async fn probe_store(node: NodeId, catalog: CatalogClient) {
 mod tests {
     use tokio::net::TcpListener;
     use tonic::{Request, Response, Status};
+    use walbroker_catalog::NodeState;
     use walbroker_core::Generation;
-    use walbroker_core::catalog::NodeState;
     use walbroker_core::progress::NodeRole;
     use walbroker_proto::Routes;
     use walbroker_proto::v1::node_server::{Node, NodeServer};

@@ -2,9 +2,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tempfile::TempDir;
 use tokio::net::TcpListener;
+use walbroker_catalog::registration::AdmissionError;
+use walbroker_catalog::{CatalogScope, NodeRegistration};
 use walbroker_core::NodeId;
-use walbroker_core::admission::AdmissionError;
-use walbroker_core::catalog::{CatalogScope, NodeRegistration};
 use walbroker_core::progress::NodeRole;
 use walbroker_proto::{Routes, Transport};
 use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};

@@ -12,15 +12,15 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep, timeout};
+use walbroker_catalog::{CatalogPosition, NodeSpec};
 use walbroker_client::internal::Clock;
-use walbroker_core::catalog::{CatalogPosition, NodeSpec};
-use walbroker_core::health::Cause;
 use walbroker_core::progress::NodeRole;
 use walbroker_core::store_verification::{
     CHECK_INTERVAL, COUNTER_SLOT_COUNT, CheckResult, StoreMonitor, StoreState, VerificationResult,
     plan_counter,
 };
 use walbroker_core::{Backoff, Generation, NodeId};
+use walbroker_health::Cause;
 use walbroker_proto::Transport;
 use walbroker_proto::v1::object_verification_server::ObjectVerificationServer;
 use walbroker_remote_store::{

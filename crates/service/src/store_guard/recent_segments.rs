@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use walbroker_core::catalog::Catalog;
+use walbroker_catalog::Catalog;
 use walbroker_core::{SegmentIndex, TimelineId};
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::keys::{format_segment_key, parse_segment_key};
@@ -123,8 +123,8 @@ impl StoreGuard {
 
 #[cfg(test)]
 mod tests {
+    use walbroker_catalog::{CatalogScope, ConsumerSpec, NodeRegistration, TimelineRequest};
     use walbroker_core::NodeId;
-    use walbroker_core::catalog::{CatalogScope, ConsumerSpec, NodeRegistration, TimelineRequest};
     use walbroker_core::progress::NodeRole;
     use walbroker_remote_store::{CatalogClient, RemoteStore, StoreSettings, initialize_cluster};
 

@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
+use walbroker_catalog::{Catalog, NodeSpec, NodeState};
 use walbroker_client::internal::Clock;
-use walbroker_core::catalog::{Catalog, NodeSpec, NodeState};
 use walbroker_core::links::HedgePolicy;
 use walbroker_core::progress::NodeRole;
 use walbroker_core::store_verification::{
@@ -496,7 +496,7 @@ fn build_request(
 mod tests {
     use tempfile::TempDir;
     use tonic::{Request, Response, Status};
-    use walbroker_core::catalog::{CatalogScope, Change, NodeRegistration};
+    use walbroker_catalog::{CatalogScope, Change, NodeRegistration};
     use walbroker_proto::Routes;
     use walbroker_proto::v1::object_verification_server::{
         ObjectVerification, ObjectVerificationServer,

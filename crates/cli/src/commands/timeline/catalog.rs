@@ -4,10 +4,10 @@ use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
 use serde_json::json;
-use walbroker_client::ClientSettings;
-use walbroker_core::catalog::{
+use walbroker_catalog::{
     Catalog, Change, ConsumerSpec, TimelineLink, TimelineRequest, TimelineSpec,
 };
+use walbroker_client::ClientSettings;
 use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
 use walbroker_remote_store::MAX_CHANGES_PER_COMMIT;
 

@@ -6,14 +6,14 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join_all};
 use serde::Serialize;
 use tokio::time::timeout;
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_client::{Client, ReplicaError};
-use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
-use walbroker_core::health::{
+use walbroker_core::protocol::{Refusal, ReplicaState};
+use walbroker_core::{Lsn, NodeId};
+use walbroker_health::{
     Cause, Finding, FleetHealth, NodeContact, NodeReport, ReplicaObservation, TimelineHealth,
     TimelineObservation, diagnose_contact, diagnose_timeline,
 };
-use walbroker_core::protocol::{Refusal, ReplicaState};
-use walbroker_core::{Lsn, NodeId};
 use walbroker_proto::v1::GetNodeHealthRequest;
 use walbroker_proto::v1::node_health_client::NodeHealthClient;
 use walbroker_proto::{Identity, PROXY_DETECTION_DELAY, format_error_chain};

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::Serialize;
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_client::Client;
-use walbroker_core::catalog::{ConsumerSpec, TimelineSpec};
-use walbroker_core::health::{Blockers, Finding, HealthState, ReplicaHealth};
 use walbroker_core::progress::LeasePromise;
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term};
+use walbroker_health::{Blockers, Finding, HealthState, ReplicaHealth};
 
 use super::TimelineArguments;
 use super::diagnosis::{ReplicaStatus, TimelineDiagnosis, inspect_timeline};

@@ -1,6 +1,6 @@
 //! Conversions of the messages from a log node.
 
-use walbroker_core::catalog::ConsumerSpec;
+use walbroker_catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{
     Alarm, AppendCredit, Fetched, Flushed, Forward, Heartbeat, LeaseReply, PeerStatus, ReadReply,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use walbroker_core::page::CheckpointView;
+use walbroker_page_core::CheckpointView;
 
 use super::*;
 use crate::initialize_cluster;

@@ -1,0 +1,24 @@
+//! The progress broker and its client, as state machines.
+//!
+//! A [`ClientState`] keeps one session with each broker's [`Router`]. A session is an ordered,
+//! reliable stream of [`ClientMessage`]s in one direction and [`BrokerMessage`]s in the other. It
+//! may end at any point, but it must not lose, repeat or reorder a message, because most rows are
+//! deltas against the previous row.
+
+mod blocks;
+mod client;
+mod flow;
+mod messages;
+mod router;
+mod rows;
+#[cfg(test)]
+mod tests;
+
+pub use client::{ClientState, Updates};
+pub use messages::{BrokerMessage, ClientMessage, Participant, ProtocolError, Registration};
+pub use router::{
+    LagRanking, LagScan, Publication, Router, RouterSettings, RouterStatistics, SessionError,
+    SessionId,
+};
+pub use rows::{MAX_HANDLE_COUNT, MAX_PUBLISHER_COUNT, Rows};
+pub use walbroker_core::progress::{LagMetric, NodeView, ReportView, Reporter, TimelineView};

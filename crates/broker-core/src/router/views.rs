@@ -1,0 +1,172 @@
+//! Read-only views of a router, for operators.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use walbroker_core::progress::{LagMetric, NodeView, Report, ReportView, TimelineView};
+use walbroker_core::timeouts::REPORT_STALE_TIMEOUT;
+use walbroker_core::{ClusterId, Instant, TenantId, TimelineId};
+use walbroker_health::QuorumCensus;
+
+use super::Router;
+use super::table::Topic;
+
+/// The sum and the highest values of one [`LagMetric`].
+#[derive(Clone, Debug, Default)]
+pub struct LagRanking {
+    pub total_bytes: u64,
+    worst: BinaryHeap<Reverse<(u64, TimelineId)>>,
+}
+
+impl LagRanking {
+    /// Iterates over the timelines with the highest values, in no particular order.
+    pub fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> {
+        self.worst.iter().map(|Reverse((_, timeline))| *timeline)
+    }
+
+    fn add_timeline(&mut self, timeline: TimelineId, byte_count: u64, limit: usize) {
+        self.total_bytes = self.total_bytes.saturating_add(byte_count);
+        let candidate = Reverse((byte_count, timeline));
+        if self.worst.len() < limit {
+            self.worst.push(candidate);
+        } else if let Some(mut lowest) = self.worst.peek_mut()
+            && candidate < *lowest
+        {
+            *lowest = candidate;
+        }
+    }
+}
+
+/// A scan of one cluster's timelines that [`Router::advance_scan`] performs in steps, so that
+/// routing continues between them.
+#[derive(Clone, Debug, Default)]
+pub struct LagScan {
+    cluster: ClusterId,
+    limit: usize,
+    next_index: usize,
+    pub timeline_count: u64,
+    pub incomplete_count: u64,
+    pub stale_count: u64,
+    /// If present, it is given every timeline.
+    pub census: Option<QuorumCensus>,
+    /// Indexed by [`LagMetric`].
+    rankings: [LagRanking; 3],
+}
+
+impl LagScan {
+    /// Starts a scan that keeps the `limit` worst timelines by each metric.
+    pub fn new(cluster: ClusterId, limit: usize) -> Self {
+        Self {
+            cluster,
+            limit,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the result for `metric` over the timelines scanned so far.
+    pub fn get_ranking(&self, metric: LagMetric) -> &LagRanking {
+        &self.rankings[metric as usize]
+    }
+}
+
+impl Router {
+    /// Iterates over the clusters in which a node has a session.
+    pub fn iter_clusters(&self) -> impl Iterator<Item = ClusterId> {
+        (self.clusters.iter())
+            .filter(|(_, cluster)| !cluster.nodes.is_empty())
+            .map(|(id, _)| *id)
+    }
+
+    /// Returns the nodes of `cluster` that have a session, ordered by id.
+    pub fn list_nodes(&self, now: Instant, cluster: ClusterId) -> Vec<NodeView> {
+        (self.clusters.get(&cluster).into_iter())
+            .flat_map(|cluster| cluster.nodes.values())
+            .map(|node| {
+                let age = self.get_silence(now, node.session.index);
+                let counts = self.table.get_entry_counts(node.session.index);
+                let outbox = self.table.outboxes.get(node.session.index);
+                NodeView {
+                    reporter: node.reporter.clone(),
+                    load: node.load,
+                    age,
+                    is_stale: age >= REPORT_STALE_TIMEOUT,
+                    registration_count: counts.registration_count,
+                    report_count: counts.report_count,
+                    dirty_count: outbox.count_dirty_handles() as u32,
+                }
+            })
+            .collect()
+    }
+
+    /// Returns the number of timelines of `cluster` that have a registration.
+    pub fn count_timelines(&self, cluster: ClusterId) -> usize {
+        self.table.count_cluster_timelines(cluster)
+    }
+
+    /// Returns the reports on `timeline`, ordered by role and node. With `tenant`, it returns only
+    /// those that were registered for that tenant.
+    pub fn get_timeline(
+        &self,
+        now: Instant,
+        cluster: ClusterId,
+        timeline: TimelineId,
+        tenant: Option<TenantId>,
+    ) -> TimelineView {
+        let topic = self.table.find_topic(cluster, timeline);
+        let mut reports: Vec<_> = (topic.into_iter())
+            .flat_map(|topic| self.iter_report_views(now, topic, tenant))
+            .collect();
+        reports.sort_by_key(|view| (view.report.role, view.report.node));
+        TimelineView { timeline, reports }
+    }
+
+    /// Scans up to `step_size` more timelines. Returns whether the scan is complete.
+    pub fn advance_scan(&self, now: Instant, scan: &mut LagScan, step_size: usize) -> bool {
+        let capacity = self.table.get_topic_capacity();
+        let indexes = scan.next_index..capacity.min(scan.next_index.saturating_add(step_size));
+        scan.next_index = indexes.end;
+        let mut view = TimelineView::default();
+        let topics = indexes.filter_map(|index| self.table.get_topic(scan.cluster, index));
+        self.table.prefetch_reports(topics.clone());
+        for topic in topics {
+            view.timeline = topic.timeline;
+            view.reports.clear();
+            view.reports
+                .extend(self.iter_report_views(now, topic, None));
+            scan.timeline_count += 1;
+            scan.incomplete_count += u64::from(view.is_incomplete());
+            scan.stale_count += u64::from(view.is_stale());
+            if let Some(census) = &mut scan.census {
+                census.add_timeline(&view);
+            }
+            for (ranking, metric) in scan.rankings.iter_mut().zip(LagMetric::ALL) {
+                ranking.add_timeline(topic.timeline, view.get_lag_bytes(metric), scan.limit);
+            }
+        }
+        scan.next_index == capacity
+    }
+
+    fn iter_report_views<'a>(
+        &'a self,
+        now: Instant,
+        topic: &'a Topic,
+        tenant: Option<TenantId>,
+    ) -> impl Iterator<Item = ReportView> {
+        (self.table.iter_reports(topic, tenant)).map(move |stored| ReportView {
+            report: Report {
+                timeline: topic.timeline,
+                node: stored.source.node,
+                role: stored.source.role,
+                progress: stored.get_version().progress,
+            },
+            age: stored.get_age(now),
+            is_stale: self.get_silence(now, stored.session) >= REPORT_STALE_TIMEOUT,
+            has_no_consumer: stored.has_no_consumer(),
+        })
+    }
+
+    fn get_silence(&self, now: Instant, session: u16) -> Duration {
+        now - self.sessions[session.into()].last_message_time
+    }
+}

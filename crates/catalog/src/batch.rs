@@ -1,0 +1,283 @@
+//! The difference between two catalog versions.
+
+use std::sync::Arc;
+
+use imbl::ordmap;
+use serde::{Deserialize, Serialize};
+use thiserror::Error;
+use walbroker_core::{BatchId, CatalogVersion, ClusterId, ShardId, TenantId, TimelineId};
+
+use super::{
+    Archival, Catalog, CatalogPosition, CatalogScope, ExtensionChanges, FollowerTable,
+    MAX_TOMBSTONE_COUNT, NodeSpec, ShardSpec, TimelineSpec,
+};
+
+/// The entries that changed from `base_version` to `version`. A snapshot is a batch whose
+/// `base_version` is 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub cluster: ClusterId,
+    pub base_version: CatalogVersion,
+    pub version: CatalogVersion,
+    pub nodes: Vec<NodeSpec>,
+    pub shards: Vec<ShardSpec>,
+    pub timelines: Vec<TimelineSpec>,
+    /// The timelines that left the scope. Under [`CatalogScope::All`] these are tombstones.
+    pub removed_timelines: Vec<TimelineId>,
+    /// The id of the chain's batch at `version`. The author sets it in a planned batch.
+    #[serde(skip)]
+    pub id: Option<BatchId>,
+    #[serde(skip)]
+    pub extension: BatchExtension,
+    #[serde(skip)]
+    pub trailer: BatchTrailer,
+    /// [`Catalog::get_recovery_version`], if it has changed. Version 0.4.0 ignores it.
+    #[serde(skip)]
+    pub recovery_version: Option<CatalogVersion>,
+    /// The tenant of each of `removed_timelines`. It is empty if `base_version` has all those
+    /// timelines. Version 0.4.0 ignores it.
+    #[serde(skip)]
+    pub tombstone_tenants: Vec<Option<TenantId>>,
+    /// The version up to which the author's catalog may lack change versions. `None` if the author
+    /// records none, as version 0.4.0, which ignores it.
+    #[serde(skip)]
+    pub unrecorded_version: Option<CatalogVersion>,
+}
+
+/// What is stored after the body of a [`Batch`], where version 0.2.0 ignores it. A batch of that
+/// version has the default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchExtension {
+    /// The id of the chain's batch at `base_version`.
+    pub predecessor: Option<BatchId>,
+    /// Whether `removed_timelines` may name timelines that still exist outside the scope.
+    pub is_scoped: bool,
+    /// The commit requests that the batch completes, so that a repeated request is recognized.
+    pub request_ids: Vec<u128>,
+    /// Set by the recovery of a restored store: the version of the lost history that it has reached.
+    pub content_version: Option<CatalogVersion>,
+    pub archival: Option<Archival>,
+    pub changes: ExtensionChanges,
+}
+
+/// What is stored after the [`BatchExtension`], where version 0.3.0 ignores it. A batch of that
+/// version has the default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchTrailer {
+    /// The commit requests that were answered without an effect, so that no late copy has one.
+    pub rejected_request_ids: Vec<u128>,
+    /// The whole table, if it has changed.
+    pub followers: Option<FollowerTable>,
+}
+
+impl Batch {
+    /// Returns whether the batch records the outcome of a commit request. It may still be empty.
+    pub fn has_outcomes(&self) -> bool {
+        !(self.extension.request_ids.is_empty() && self.trailer.rejected_request_ids.is_empty())
+    }
+
+    /// Returns about how many timelines an application of the batch visits.
+    pub fn estimate_work(&self) -> usize {
+        let archived_count = usize::from(self.extension.archival.is_some()) * MAX_TOMBSTONE_COUNT;
+        self.timelines.len() + self.removed_timelines.len() + archived_count
+    }
+
+    /// Returns whether the batch changes no entry.
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+            && self.shards.is_empty()
+            && self.trailer.followers.is_none()
+            && self.timelines.is_empty()
+            && self.removed_timelines.is_empty()
+            && self.extension.archival.is_none()
+            && self.extension.changes == ExtensionChanges::default()
+    }
+}
+
+/// Why batches do not apply to a catalog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum BatchError {
+    #[error("the catalog batch belongs to cluster {actual}, but cluster {expected} is expected")]
+    WrongCluster {
+        expected: ClusterId,
+        actual: ClusterId,
+    },
+    #[error(
+        "the catalog batch follows version {base_version}, but the catalog has version {version}"
+    )]
+    VersionGap {
+        base_version: CatalogVersion,
+        version: CatalogVersion,
+    },
+    #[error("the catalog batch follows another batch {0} than the one that this process applied")]
+    Fork(CatalogVersion),
+    /// The caller applies a snapshot and the later batches to an empty catalog instead.
+    #[error("the node gained shard {0}, whose timelines are outside its catalog scope")]
+    ShardGained(ShardId),
+}
+
+impl CatalogPosition {
+    /// Fails unless `batch` is the successor of this position.
+    pub(super) fn check_continuity(&self, batch: &Batch) -> Result<(), BatchError> {
+        if batch.cluster != self.cluster {
+            return Err(BatchError::WrongCluster {
+                expected: self.cluster,
+                actual: batch.cluster,
+            });
+        }
+        if batch.base_version != self.version {
+            return Err(BatchError::VersionGap {
+                base_version: batch.base_version,
+                version: self.version,
+            });
+        }
+        match (batch.extension.predecessor, self.batch_id) {
+            (Some(expected), Some(actual)) if expected != actual => {
+                Err(BatchError::Fork(self.version))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Catalog {
+    /// Returns the batch that turns `previous`, an earlier version in the same scope, into `self`.
+    pub fn compute_batch(&self, previous: &Self) -> Batch {
+        let mut batch = Batch {
+            cluster: self.cluster,
+            base_version: previous.version,
+            version: self.version,
+            nodes: collect_new_values(&previous.nodes, &self.nodes),
+            shards: collect_new_values(&previous.shards, &self.shards),
+            id: self.batch_id,
+            extension: BatchExtension {
+                predecessor: previous.batch_id,
+                is_scoped: matches!(self.scope, CatalogScope::Node(_)),
+                request_ids: Vec::new(),
+                content_version: self.find_recovered_version(),
+                archival: self.compute_archival(previous),
+                changes: self.extension.compute_changes(&previous.extension),
+            },
+            recovery_version: Some(self.recovery_version)
+                .filter(|&version| version != previous.recovery_version),
+            unrecorded_version: Some(self.unrecorded_version),
+            ..Batch::default()
+        };
+        if self.followers != previous.followers {
+            batch.trailer.followers = Some(FollowerTable::clone(&self.followers));
+        }
+        for (timeline, spec) in self.iter_timeline_changes(previous) {
+            match spec {
+                Some(spec) => batch.timelines.push(*spec),
+                None if self.is_deleted(timeline) => {}
+                None => batch.removed_timelines.push(timeline),
+            }
+        }
+        let mut needs_tenants = false;
+        for item in previous.tombstones.diff(&self.tombstones) {
+            if let ordmap::DiffItem::Add(&timeline, tenant) = item {
+                batch.removed_timelines.push(timeline);
+                needs_tenants |= tenant.is_some() && previous.get_timeline(timeline).is_none();
+            }
+        }
+        if needs_tenants {
+            let get_tenant = |timeline| *self.tombstones.get(timeline)?;
+            batch.tombstone_tenants = batch.removed_timelines.iter().map(get_tenant).collect();
+        }
+        batch
+    }
+
+    /// Returns the batch that turns an empty catalog into this one.
+    pub fn to_snapshot(&self) -> Batch {
+        self.compute_batch(&Self::default())
+    }
+
+    /// Applies consecutive batches. After an error the catalog is unchanged.
+    pub fn apply_batches(&mut self, batches: &[Batch]) -> Result<(), BatchError> {
+        let mut next = self.clone();
+        // The final shard owners decide the scope, so they precede the timelines of every batch.
+        for batch in batches {
+            next.get_position().check_continuity(batch)?;
+            // A batch cannot supply the extension entries that a cache of version 0.2.0 lacks.
+            let is_complete = next.batch_id.is_some() || next.version == CatalogVersion(0);
+            next.batch_id = batch.id.filter(|_| is_complete);
+            next.version = batch.version;
+            next.recovery_version = batch.recovery_version.unwrap_or(next.recovery_version);
+            next.note_unrecorded_fleet_changes(batch);
+            next.last_recovery =
+                (batch.extension.content_version).map(|content| (batch.version, content));
+            next.nodes
+                .extend(batch.nodes.iter().map(|node| (node.id, node.clone())));
+            next.shards
+                .extend(batch.shards.iter().map(|shard| (shard.id, *shard)));
+            if let Some(followers) = &batch.trailer.followers {
+                next.followers = Arc::new(followers.clone());
+            }
+        }
+        next.follow_shard_moves(self)?;
+        for batch in batches {
+            next.note_unrecorded_consumers(batch);
+            for spec in &batch.timelines {
+                next.put_timeline(*spec);
+            }
+            next.extension.apply_changes(&batch.extension.changes);
+            for (index, &timeline) in batch.removed_timelines.iter().enumerate() {
+                if batch.extension.is_scoped {
+                    next.remove_timeline(timeline);
+                } else {
+                    let tenant = batch.tombstone_tenants.get(index).copied().flatten();
+                    next.put_tombstone(timeline, tenant);
+                }
+            }
+            if let Some(archival) = &batch.extension.archival {
+                next.apply_archival(archival);
+            }
+        }
+        *self = next;
+        Ok(())
+    }
+
+    /// Removes the timelines of the shards that the scope's node has lost since `previous`.
+    fn follow_shard_moves(&mut self, previous: &Self) -> Result<(), BatchError> {
+        let CatalogScope::Node(node) = self.scope else {
+            return Ok(());
+        };
+        let mut has_lost_shard = false;
+        for item in previous.shards.diff(&self.shards) {
+            if let ordmap::DiffItem::Update {
+                old: (_, old),
+                new: (_, new),
+            } = item
+            {
+                if new.owner == node {
+                    return Err(BatchError::ShardGained(new.id));
+                }
+                has_lost_shard |= old.owner == node;
+            }
+        }
+        if has_lost_shard {
+            for spec in previous.iter_timelines() {
+                if !self.is_in_scope(spec) {
+                    self.remove_timeline(spec.id);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn collect_new_values<K: Ord, V: Clone + PartialEq>(
+    previous: &imbl::OrdMap<K, V>,
+    current: &imbl::OrdMap<K, V>,
+) -> Vec<V> {
+    previous
+        .diff(current)
+        .filter_map(|item| match item {
+            ordmap::DiffItem::Add(_, value)
+            | ordmap::DiffItem::Update {
+                new: (_, value), ..
+            } => Some(value.clone()),
+            ordmap::DiffItem::Remove(..) => None,
+        })
+        .collect()
+}

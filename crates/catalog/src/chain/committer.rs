@@ -1,0 +1,363 @@
+//! Commits proposals. Those that arrive during a commit share the next one.
+//!
+//! A commit first finds the head in the store. The conditional create then shows that the head was
+//! the latest version, so no answer rests on the absence of a batch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use walbroker_core::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
+
+use super::log::ChainLog;
+use super::{ChainAction, ChainError, RequestNumber, StoredBatch, VERIFICATION_TIMEOUT};
+use crate::{Archival, Batch, Catalog, Change, Decision, Proposal};
+
+/// Bounds the batches that are searched for an earlier attempt of a proposal.
+const MAX_PROPOSAL_AGE: u64 = 4096;
+/// A node whose commit has failed, or has taken this long, leaves the next ones to another node.
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const FAILURE_PAUSE: Duration = Duration::from_secs(5);
+
+/// The result of a valid [`Proposal`].
+#[derive(Clone, Debug)]
+pub enum CommitOutcome {
+    /// This batch of the chain applies it, possibly with other proposals.
+    Applied(Arc<Batch>),
+    /// It has no effect on this version, and has none later.
+    Unchanged(CatalogVersion),
+    /// Its condition fails at this version.
+    Conflict(CatalogVersion),
+}
+
+impl CommitOutcome {
+    /// Returns the first version that reflects the outcome.
+    pub fn get_version(&self) -> CatalogVersion {
+        match self {
+            Self::Applied(batch) => batch.version,
+            Self::Unchanged(version) | Self::Conflict(version) => *version,
+        }
+    }
+}
+
+/// The result of [`ChainAction::ReadCommitInputs`].
+#[derive(Clone, Debug, Default)]
+pub struct CommitInputs {
+    pub batches: Vec<Batch>,
+    pub archived_timelines: Vec<TimelineId>,
+}
+
+#[derive(Debug)]
+struct Waiter {
+    request: RequestNumber,
+    proposal: Arc<Proposal>,
+    /// False for a client, and for a node's own registration: the first node of a fleet has no peer.
+    needs_verification: bool,
+}
+
+type CommitResult = Result<Option<CommitOutcome>, ChainError>;
+
+/// Results that hold if the chain has the batch `id` at `version`.
+#[derive(Debug)]
+struct Answers {
+    version: CatalogVersion,
+    id: Option<BatchId>,
+    results: Vec<(Waiter, CommitResult)>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    ReadingInputs {
+        waiters: Vec<Waiter>,
+        head: Arc<Catalog>,
+        /// The part of the history that was in memory.
+        recent_batches: Vec<Batch>,
+    },
+    Creating(Answers),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Committer {
+    pub(super) archival: Option<Archival>,
+    queue: Vec<Waiter>,
+    /// The current commit, and when it has started.
+    stage: Option<(Stage, Instant)>,
+    /// Those that wait for verification, each with its deadline.
+    answers: Vec<(Answers, Instant)>,
+    failure_time: Option<Instant>,
+}
+
+impl Committer {
+    pub(super) fn add_proposal(
+        &mut self,
+        request: RequestNumber,
+        proposal: Arc<Proposal>,
+        node: Option<NodeId>,
+    ) {
+        let is_own_registration = proposal.changes.iter().any(|change| {
+            matches!(change, Change::RegisterNode(registration) if Some(registration.id) == node)
+        });
+        self.queue.push(Waiter {
+            request,
+            proposal,
+            needs_verification: node.is_some() && !is_own_registration,
+        });
+    }
+
+    pub(super) fn retain_proposals(&mut self, is_needed: impl Fn(RequestNumber) -> bool) {
+        self.queue.retain(|waiter| is_needed(waiter.request));
+    }
+
+    pub(super) fn has_queued_proposals(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.stage.is_some() || !self.queue.is_empty() || !self.answers.is_empty()
+    }
+
+    pub(super) fn is_prompt(&self, now: Instant, log: &ChainLog) -> bool {
+        let start_time = log
+            .get_pending_time()
+            .or(self.stage.as_ref().map(|(_, time)| *time));
+        start_time.is_none_or(|time| now - time < STALL_TIMEOUT)
+            && self
+                .failure_time
+                .is_none_or(|time| now - time >= FAILURE_PAUSE)
+    }
+
+    pub(super) fn advance_commits(&mut self, now: Instant, log: &mut ChainLog) {
+        if self.queue.iter().any(|waiter| !waiter.needs_verification) {
+            log.apply_pending_batches(log.get_last_version());
+        }
+        match log.get_pending_time() {
+            None if self.stage.is_none() => self.start_commit(now, log),
+            Some(time) if now - time >= VERIFICATION_TIMEOUT => {
+                let error = ChainError::Unverified(log.get_last_version());
+                answer_waiters(log, self.queue.drain(..), &Err(error));
+            }
+            _ => {}
+        }
+        self.release_answers(now, log);
+    }
+
+    fn start_commit(&mut self, now: Instant, log: &mut ChainLog) {
+        let head = log.get_head().clone();
+        let version = head.get_version();
+        let min_version = CatalogVersion(version.0.saturating_sub(MAX_PROPOSAL_AGE));
+        let mut waiters = std::mem::take(&mut self.queue);
+        let is_invalid =
+            |waiter: &mut Waiter| !(min_version..=version).contains(&waiter.proposal.base_version);
+        for waiter in waiters.extract_if(.., is_invalid) {
+            let base_version = waiter.proposal.base_version;
+            answer_waiters(
+                log,
+                [waiter],
+                &Err(ChainError::InvalidBase {
+                    base_version,
+                    min_version,
+                    version,
+                }),
+            );
+        }
+        let proposals = waiters.iter().map(|waiter| &*waiter.proposal);
+        let Some(first) = proposals
+            .clone()
+            .map(|proposal| proposal.base_version.0 + 1)
+            .min()
+        else {
+            return;
+        };
+        let recent_batches = (first..=version.0)
+            .filter_map(|version| Some(Batch::clone(&log.find_batch(version)?.batch)))
+            .collect();
+        let versions = first..log.get_recent_versions().start.max(first);
+        let timelines = match head.get_archive() {
+            Some(_) => proposals.flat_map(iter_checked_timelines).collect(),
+            None => Vec::new(),
+        };
+        let catalog = head.clone();
+        self.stage = Some((
+            Stage::ReadingInputs {
+                waiters,
+                head,
+                recent_batches,
+            },
+            now,
+        ));
+        log.actions.push(ChainAction::ReadCommitInputs {
+            catalog,
+            versions,
+            timelines,
+        });
+    }
+
+    pub(super) fn handle_inputs(
+        &mut self,
+        now: Instant,
+        log: &mut ChainLog,
+        inputs: Option<CommitInputs>,
+    ) {
+        let Some((
+            Stage::ReadingInputs {
+                waiters,
+                head,
+                recent_batches,
+            },
+            start_time,
+        )) = self.stage.take()
+        else {
+            panic!("the committer has requested no inputs");
+        };
+        let Some(CommitInputs {
+            batches: mut history,
+            archived_timelines,
+        }) = inputs
+        else {
+            self.failure_time = Some(now);
+            return answer_waiters(log, waiters, &Err(ChainError::CommitFailed));
+        };
+        history.extend(recent_batches);
+        // The head may have been relayed, while the store has another history.
+        let expected_ids = history
+            .iter()
+            .skip(1)
+            .map(|batch| batch.extension.predecessor)
+            .chain([head.get_batch_id()]);
+        let mut pairs = history.iter().zip(expected_ids);
+        if let Some((batch, _)) = pairs.find(|(batch, id)| id.is_some() && batch.id != *id) {
+            self.failure_time = Some(now);
+            return answer_waiters(log, waiters, &Err(ChainError::Diverged(batch.version)));
+        }
+        let proposals: Vec<_> = waiters.iter().map(|waiter| &*waiter.proposal).collect();
+        let (mut batch, decisions) = head
+            .with_archived_tombstones(archived_timelines)
+            .plan_group(&proposals, &history);
+        self.archival
+            .take_if(|archival| archival.archive.sequence < head.get_next_archive_sequence());
+        batch.extension.archival = self
+            .archival
+            .clone()
+            .filter(|archival| archival.archive.sequence == head.get_next_archive_sequence());
+        batch.id = Some(log.generate_batch_id());
+        let batch = Arc::new(batch);
+        let is_needed = batch.has_outcomes() || !batch.is_empty();
+        let (version, id) = match is_needed {
+            true => (batch.version, batch.id),
+            false => (head.get_version(), head.get_batch_id()),
+        };
+        let results = decisions.into_iter().map(|decision| match decision {
+            Decision::Applied(applied) => {
+                let earlier = history.iter().find(|earlier| earlier.version == applied);
+                let batch =
+                    earlier.map_or_else(|| batch.clone(), |earlier| Arc::new(earlier.clone()));
+                Ok(Some(CommitOutcome::Applied(batch)))
+            }
+            Decision::Unchanged => Ok(Some(CommitOutcome::Unchanged(version))),
+            Decision::Conflict => Ok(Some(CommitOutcome::Conflict(version))),
+            Decision::Refused(error) => Err(error.into()),
+            Decision::Deferred => Ok(None),
+        });
+        let results = waiters.into_iter().zip(results).collect();
+        let answers = Answers {
+            version,
+            id,
+            results,
+        };
+        if is_needed {
+            self.stage = Some((Stage::Creating(answers), start_time));
+            log.actions.push(ChainAction::Create(batch));
+        } else {
+            self.answers.push((answers, now + VERIFICATION_TIMEOUT));
+        }
+    }
+
+    pub(super) fn handle_creation(
+        &mut self,
+        now: Instant,
+        log: &mut ChainLog,
+        winner: Option<StoredBatch>,
+    ) {
+        let Some((Stage::Creating(answers), _)) = self.stage.take() else {
+            panic!("the committer has requested no creation");
+        };
+        let winner_id = winner.ok_or(ChainError::CommitFailed).and_then(|winner| {
+            let id = winner.batch.id;
+            log.accept_stored_batch(now, winner)?;
+            Ok(id)
+        });
+        self.failure_time = winner_id.is_err().then_some(now);
+        if winner_id != Ok(answers.id) {
+            let waiters = answers.results.into_iter().map(|(waiter, _)| waiter);
+            return answer_waiters(log, waiters, &winner_id.map(|_| None));
+        }
+        if answers
+            .results
+            .iter()
+            .any(|(waiter, _)| !waiter.needs_verification)
+        {
+            log.apply_pending_batches(answers.version);
+        }
+        self.answers.push((answers, now + VERIFICATION_TIMEOUT));
+    }
+
+    fn release_answers(&mut self, now: Instant, log: &mut ChainLog) {
+        for (
+            Answers {
+                version,
+                id,
+                results,
+            },
+            deadline,
+        ) in &mut self.answers
+        {
+            let is_verified = log.get_verified_version() >= *version;
+            let replacement = match log.find_batch_id(*version) {
+                // It has left the memory, so another attempt reads it from the store.
+                None => Some(Ok(None)),
+                own_id if own_id != *id => Some(Err(ChainError::Diverged(*version))),
+                _ if !is_verified && now >= *deadline => {
+                    Some(Err(ChainError::Unverified(*version)))
+                }
+                _ => None,
+            };
+            let is_final = |(waiter, _): &mut (Waiter, _)| {
+                replacement.is_some() || is_verified || !waiter.needs_verification
+            };
+            for (waiter, result) in results.extract_if(.., is_final) {
+                let result = replacement.clone().unwrap_or(result);
+                log.actions
+                    .push(ChainAction::Decided(waiter.request, result));
+            }
+            if let Some(Err(_)) = replacement {
+                self.failure_time = Some(now);
+            }
+        }
+        self.answers
+            .retain(|(answers, _)| !answers.results.is_empty());
+    }
+}
+
+fn answer_waiters(
+    log: &mut ChainLog,
+    waiters: impl IntoIterator<Item = Waiter>,
+    result: &CommitResult,
+) {
+    let answers = waiters
+        .into_iter()
+        .map(|waiter| ChainAction::Decided(waiter.request, result.clone()));
+    log.actions.extend(answers);
+}
+
+/// Returns the timelines whose tombstones decide the outcome of `proposal`.
+fn iter_checked_timelines(proposal: &Proposal) -> impl Iterator<Item = TimelineId> {
+    let changed = proposal.changes.iter().filter_map(|change| match change {
+        Change::CreateTimeline(spec) => Some(spec.id),
+        Change::DeleteTimeline(timeline) | Change::DeletePredecessor(timeline) => Some(*timeline),
+        _ => None,
+    });
+    proposal
+        .creations
+        .iter()
+        .map(|request| request.id)
+        .chain(changed)
+}

@@ -1,0 +1,69 @@
+//! The catalog: the only authority for nodes, timelines, replica sets and page shards.
+//!
+//! A [`Change`] is validated against one version and becomes part of a [`Batch`], which holds only
+//! the resulting entries. A follower applies batches without validation, so it needs no entry
+//! outside its [`CatalogScope`].
+//!
+//! ```
+//! use walbroker_catalog::{Catalog, Change, NodeRegistration, TimelineRequest};
+//! use walbroker_core::{NodeId, progress::NodeRole};
+//!
+//! let mut catalog = Catalog::new(1.into());
+//! catalog.apply_changes((1..=4).map(|id| {
+//!     Change::RegisterNode(NodeRegistration {
+//!         id: NodeId(id),
+//!         role: if id < 4 { NodeRole::LogNode } else { NodeRole::PageServer },
+//!         rack: format!("rack-{id}"),
+//!         address: format!("node-{id}:7000"),
+//!     })
+//! }))?;
+//! let specs = catalog.place_timelines(&[TimelineRequest::new(7.into())])?;
+//! catalog.apply_changes(specs.iter().copied().map(Change::CreateTimeline))?;
+//! assert_eq!(catalog.get_consumer_node(specs[0].consumer), Some(NodeId(4)));
+//! # Ok::<(), crate::CatalogError>(())
+//! ```
+
+mod admission;
+mod archive;
+mod batch;
+pub mod chain;
+mod change;
+mod change_order;
+mod error;
+mod extension;
+pub mod fleet;
+mod follower_ranking;
+mod followers;
+mod links;
+mod moves;
+mod placement;
+mod proposal;
+mod recovery;
+pub mod registration;
+mod relay;
+mod ring;
+mod specs;
+mod state;
+#[doc(hidden)]
+pub mod testing;
+#[cfg(test)]
+mod tests;
+mod view;
+
+pub use admission::{Admission, AdmissionChange};
+pub use archive::{ARCHIVE_BLOCK_ID_COUNT, Archival, MAX_TOMBSTONE_COUNT, TombstoneArchive};
+pub use batch::{Batch, BatchError, BatchExtension, BatchTrailer};
+pub use change::{Change, SHARDS_PER_PAGE_SERVER};
+pub use change_order::CatalogEntry;
+pub use error::CatalogError;
+pub use extension::{ExtensionChanges, MapChanges};
+pub use followers::{FollowerChange, FollowerTable, ShardServers};
+pub use links::TimelineLink;
+pub use moves::PlannedMove;
+pub use placement::TimelineRequest;
+pub use proposal::{Decision, MAX_CHANGES_PER_COMMIT, Proposal};
+pub use relay::RELAY_RING_COUNT;
+pub use specs::*;
+pub use state::{Catalog, CatalogPosition, CatalogScope};
+pub use view::CatalogView;
+pub use walbroker_core::{ConsumerSpec, MAX_POSTGRES_TIMELINE};

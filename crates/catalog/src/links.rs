@@ -1,0 +1,187 @@
+//! PostgreSQL timelines, and the links between them that promotions create.
+//!
+//! The id of such a timeline is the database's system identifier, PostgreSQL's own timeline number
+//! and 32 random bits. A successor keeps the random bits, so the name of a WAL file determines its
+//! timeline, and no two servers of one *lineage* can take the same number.
+
+use serde::{Deserialize, Serialize};
+use walbroker_core::{Lsn, TimelineId};
+
+use super::{Catalog, CatalogError, ConsumerSpec, TimelineSpec};
+
+/// The log of a timeline equals that of `predecessor` below `switch_lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TimelineLink {
+    pub predecessor: TimelineId,
+    pub switch_lsn: Lsn,
+}
+
+impl TimelineSpec {
+    /// Returns whether the timeline holds PostgreSQL's WAL. The spec alone decides, because version
+    /// 0.2.0 recorded nothing else.
+    pub fn is_postgres(&self) -> bool {
+        // PostgreSQL's segments have at least 1 MiB, and it never uses the first.
+        self.id.has_postgres_format()
+            && matches!(self.consumer, ConsumerSpec::External(_))
+            && self.segment_size.to_bytes() >= 1 << 20
+            && self.start_lsn > Lsn(0)
+    }
+}
+
+impl Catalog {
+    /// Returns the link of `timeline` to its predecessor, which may be deleted.
+    pub fn get_link(&self, timeline: TimelineId) -> Option<TimelineLink> {
+        self.extension.links.get(&timeline).copied()
+    }
+
+    pub(super) fn link_timeline(
+        &mut self,
+        timeline: TimelineId,
+        link: TimelineLink,
+    ) -> Result<(), CatalogError> {
+        let predecessor = link.predecessor;
+        let (spec, previous) = (
+            self.require_timeline(timeline)?,
+            self.require_timeline(predecessor)?,
+        );
+        let is_valid = predecessor < timeline
+            && predecessor.has_lineage_of(timeline)
+            && (spec.tenant, spec.segment_size) == (previous.tenant, previous.segment_size)
+            && self.get_link(timeline).is_none();
+        if !is_valid {
+            return Err(CatalogError::InvalidLink {
+                timeline,
+                predecessor,
+            });
+        }
+        self.extension.links.insert(timeline, link);
+        Ok(())
+    }
+
+    /// Returns whether `timeline` is deleted from a lineage that has a live timeline. Unlike a
+    /// tombstone this is never archived, because recovery would end at an unknown number.
+    pub(super) fn is_lineage_gap(&self, timeline: TimelineId) -> bool {
+        self.extension.lineage_gaps.contains_key(&timeline)
+    }
+
+    pub(super) fn update_lineage_gaps(&mut self, deleted: TimelineId) {
+        let range = deleted.get_lineage_range();
+        let gaps = &mut self.extension.lineage_gaps;
+        if (self.timelines.range(range.clone())).any(|(id, _)| id.has_lineage_of(deleted)) {
+            gaps.insert(deleted, ());
+        } else {
+            for (id, ()) in gaps
+                .clone()
+                .range(range)
+                .filter(|(id, ())| id.has_lineage_of(deleted))
+            {
+                gaps.remove(id);
+            }
+        }
+    }
+
+    pub(super) fn require_no_successor(&self, timeline: TimelineId) -> Result<(), CatalogError> {
+        let mut links = (self.extension.links).range(timeline.get_lineage_range());
+        match links.find(|(_, link)| link.predecessor == timeline) {
+            Some((&successor, _)) if !self.is_deleted(timeline) => {
+                Err(CatalogError::HasSuccessor {
+                    timeline,
+                    successor,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::NodeId;
+
+    use super::*;
+    use crate::testing::{build_catalog, create_timelines};
+    use crate::{CatalogView, Change, TimelineRequest};
+
+    #[test]
+    fn predecessor_is_deleted_only_explicitly_or_after_its_successor() {
+        let lineage = TimelineId {
+            high: 7_000_000_000_000_000_000,
+            low: 9,
+        };
+        let [first, second] = [1, 2].map(|number| lineage.with_postgres_timeline(number));
+        let requests = [first, second].map(|id| TimelineRequest {
+            start_lsn: Lsn(16 << 20),
+            consumer: Some(ConsumerSpec::External(NodeId(5000))),
+            ..TimelineRequest::new(id)
+        });
+        let mut catalog = build_catalog(3, 3, 0, 0);
+        let specs = catalog.place_timelines(&requests).unwrap();
+        assert!(specs.iter().all(TimelineSpec::is_postgres));
+        catalog
+            .apply_changes(specs.into_iter().map(Change::CreateTimeline))
+            .unwrap();
+        let build_link = |timeline, predecessor| Change::LinkTimeline {
+            timeline,
+            link: TimelineLink {
+                predecessor,
+                switch_lsn: Lsn(17 << 20),
+            },
+        };
+        let mut restored = catalog.clone();
+        catalog.apply_changes([build_link(second, first)]).unwrap();
+
+        // A recovery keeps the link, even if the restored chain has become the longer one.
+        for id in [1, 2] {
+            let request = TimelineRequest {
+                id: id.into(),
+                ..requests[0]
+            };
+            create_timelines(&mut restored, &[request]).unwrap();
+        }
+        restored
+            .apply_batches(&[restored.plan_recovery(&catalog)])
+            .unwrap();
+        assert_eq!(restored.get_link(second).unwrap().predecessor, first);
+
+        for (changes, expected) in [
+            (vec![build_link(first, second)], false),
+            (vec![build_link(second, first)], false),
+            (vec![Change::DeleteTimeline(first)], false),
+            (
+                vec![
+                    Change::DeletePredecessor(first),
+                    Change::DeleteTimeline(first),
+                ],
+                true,
+            ),
+            (
+                vec![
+                    Change::DeleteTimeline(second),
+                    Change::DeleteTimeline(first),
+                ],
+                true,
+            ),
+        ] {
+            assert_eq!(
+                catalog.plan_batch(changes.clone()).is_ok(),
+                expected,
+                "{changes:?}"
+            );
+        }
+
+        // As after the archival of its tombstone.
+        catalog
+            .apply_changes([Change::DeletePredecessor(first)])
+            .unwrap();
+        catalog.tombstones.clear();
+        assert_eq!(
+            catalog.require_timeline(first),
+            Err(CatalogError::DeletedTimeline(first))
+        );
+        assert!(CatalogView::new(&catalog, None).select_timeline(first));
+        catalog
+            .apply_changes([Change::DeleteTimeline(second)])
+            .unwrap();
+        assert!(catalog.extension.lineage_gaps.is_empty());
+    }
+}

@@ -1,0 +1,201 @@
+//! The part of the catalog that one client has asked for and may see.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashSet;
+use walbroker_core::{CatalogVersion, TenantId, TimelineId};
+
+use super::{Batch, Catalog};
+
+/// Follows the whole catalog on behalf of one client, at a cost that depends only on the changes.
+#[derive(Clone, Debug)]
+pub struct CatalogView {
+    /// `None` permits every tenant.
+    tenant: Option<TenantId>,
+    /// `None` selects every timeline.
+    selection: Option<FxHashSet<TimelineId>>,
+    source: Catalog,
+    /// It has timelines only if it can share all of them with `source`.
+    visible: Catalog,
+    /// The value of `visible` at the last batch.
+    sent: Catalog,
+    /// The timelines whose entry or absence the next batch reports beyond `visible`.
+    unsent: BTreeSet<TimelineId>,
+}
+
+impl CatalogView {
+    /// Creates a view of `source` without timelines. `source` holds every timeline.
+    pub fn new(source: &Catalog, tenant: Option<TenantId>) -> Self {
+        let mut view = Self {
+            tenant,
+            selection: Some(FxHashSet::default()),
+            source: source.clone(),
+            visible: Catalog::new(source.cluster),
+            sent: Catalog::default(),
+            unsent: BTreeSet::new(),
+        };
+        view.advance_source(source);
+        view
+    }
+
+    /// Returns the number of timelines that are selected by id.
+    pub fn get_selection_size(&self) -> usize {
+        self.selection.as_ref().map_or(0, FxHashSet::len)
+    }
+
+    /// Returns a lower bound on the timelines of the next batch.
+    pub fn count_unsent_timelines(&self) -> usize {
+        self.unsent.len() + estimate_changes(&self.visible, &self.sent)
+    }
+
+    /// Returns about how many timelines [`Self::advance_source`] visits.
+    pub fn estimate_work(&self, source: &Catalog) -> usize {
+        let selected_count = self.selection.as_ref().map_or(usize::MAX, FxHashSet::len);
+        estimate_changes(source, &self.source).min(selected_count)
+    }
+
+    /// Selects `timeline`, and returns whether the view shows it or its tombstone.
+    pub fn select_timeline(&mut self, timeline: TimelineId) -> bool {
+        if let Some(selection) = &mut self.selection {
+            selection.insert(timeline);
+        }
+        self.report_timeline(timeline, false)
+    }
+
+    /// Stops waiting for `timeline`, unless it has appeared.
+    pub fn deselect_absent_timeline(&mut self, timeline: TimelineId) {
+        if !self.is_visible(&self.source, timeline)
+            && let Some(selection) = &mut self.selection
+        {
+            selection.remove(&timeline);
+        }
+    }
+
+    /// Selects every present and future timeline.
+    pub fn select_all_timelines(&mut self) {
+        if self.selection.take().is_none() {
+            return;
+        }
+        let source = self.source.clone();
+        match self.tenant {
+            None => {
+                self.unsent
+                    .retain(|&timeline| source.get_timeline(timeline).is_none());
+                self.visible = source;
+            }
+            Some(tenant) => {
+                for spec in source.iter_timelines().filter(|spec| spec.tenant == tenant) {
+                    self.report_timeline(spec.id, false);
+                }
+            }
+        }
+    }
+
+    /// Returns whether every timeline is selected.
+    pub fn has_all_timelines(&self) -> bool {
+        self.selection.is_none()
+    }
+
+    /// Follows `source`, a later version of the whole catalog.
+    pub fn advance_source(&mut self, source: &Catalog) {
+        let previous = std::mem::replace(&mut self.source, source.clone());
+        if self.selection.is_none() && self.tenant.is_none() {
+            self.visible = source.clone();
+            return;
+        }
+        let visible = &mut self.visible;
+        (visible.version, visible.batch_id) = (source.version, source.batch_id);
+        (visible.nodes, visible.shards) = (source.nodes.clone(), source.shards.clone());
+        visible.followers = source.followers.clone();
+        visible.extension.copy_fleet(&source.extension);
+        let mut changed = source.extension.list_changed_timelines(&previous.extension);
+        match &self.selection {
+            Some(selection) if selection.len() <= estimate_changes(source, &previous) => {
+                changed.extend(
+                    selection
+                        .iter()
+                        .filter(|&&id| source.get_timeline(id) != previous.get_timeline(id)),
+                );
+            }
+            _ => changed.extend(source.iter_timeline_changes(&previous).map(|(id, _)| id)),
+        }
+        for timeline in changed {
+            let was_visible = self.is_visible(&previous, timeline);
+            let is_selected = match &self.selection {
+                Some(selection) => selection.contains(&timeline),
+                None => was_visible || self.is_visible(source, timeline),
+            };
+            if is_selected {
+                self.report_timeline(timeline, was_visible);
+            }
+        }
+    }
+
+    /// Returns whether the next batch is [`Catalog::to_snapshot`] of the source.
+    pub fn is_snapshot_due(&self) -> bool {
+        let is_unrestricted = self.selection.is_none() && self.tenant.is_none();
+        is_unrestricted && self.unsent.is_empty() && self.sent.version == CatalogVersion(0)
+    }
+
+    /// Replaces [`Self::take_batch`] for a caller that already has the snapshot that is due.
+    pub fn skip_snapshot(&mut self) {
+        assert!(self.is_snapshot_due());
+        self.sent = self.visible.clone();
+    }
+
+    /// Returns the difference from the batches taken before. Without `is_required`, it returns
+    /// `None` if only the version has changed.
+    pub fn take_batch(&mut self, is_required: bool) -> Option<Batch> {
+        let mut batch = self.visible.compute_batch(&self.sent);
+        for timeline in std::mem::take(&mut self.unsent) {
+            match self.source.get_timeline(timeline) {
+                Some(spec) => batch.timelines.push(*spec),
+                None => batch.removed_timelines.push(timeline),
+            }
+        }
+        (is_required || !batch.is_empty()).then(|| {
+            self.sent = self.visible.clone();
+            batch
+        })
+    }
+
+    fn is_visible(&self, catalog: &Catalog, timeline: TimelineId) -> bool {
+        let spec = catalog.get_timeline(timeline);
+        spec.is_some_and(|spec| self.tenant.is_none_or(|tenant| tenant == spec.tenant))
+    }
+
+    /// A tombstone without a tenant is hidden from all tenants, as an archived one is.
+    fn is_deletion_visible(&self, timeline: TimelineId) -> bool {
+        let source = &self.source;
+        let Some(tenant) = self.tenant else {
+            return source.is_deleted(timeline) || source.is_lineage_gap(timeline);
+        };
+        source.tombstones.get(&timeline) == Some(&self.tenant)
+            || source.is_lineage_gap(timeline)
+                && (source.timelines.range(timeline.get_lineage_range()))
+                    .any(|(id, spec)| id.has_lineage_of(timeline) && spec.tenant == tenant)
+    }
+
+    /// Adds `timeline` or its tombstone to the next batch, and returns false if it has neither.
+    fn report_timeline(&mut self, timeline: TimelineId, was_visible: bool) -> bool {
+        let source = &self.source;
+        // The tombstone of a timeline that was visible may already be archived.
+        let is_known =
+            self.is_visible(source, timeline) || was_visible || self.is_deletion_visible(timeline);
+        if is_known {
+            self.unsent.insert(timeline);
+            self.visible
+                .extension
+                .copy_timeline(&source.extension, timeline);
+            self.deselect_absent_timeline(timeline);
+        }
+        is_known
+    }
+}
+
+/// Returns a lower bound on the timelines in which two catalogs differ.
+fn estimate_changes(catalog: &Catalog, other: &Catalog) -> usize {
+    catalog
+        .get_timeline_count()
+        .abs_diff(other.get_timeline_count())
+}

@@ -1,0 +1,131 @@
+//! The state that all streams of a consumer share.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use walbroker_core::flow::TokenBucket;
+use walbroker_core::links::Links;
+use walbroker_core::protocol::{RequestBody, Subscribe};
+use walbroker_core::{Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
+
+use super::hedge::HedgeBudget;
+use super::lease::{Arrivals, Lease, Role};
+use super::nodes::NodeTable;
+use super::{Chunk, ConsumerEvent, ConsumerSettings};
+
+/// Subscriptions that delivery does not wait for are limited to this rate per second, or to all
+/// streams in [`MAX_REPAIR_DURATION`] if that is more. A burst of them would delay live records.
+const MIN_SUBSCRIPTION_RATE: f64 = 1000.0;
+const MAX_REPAIR_DURATION: Duration = Duration::from_secs(8);
+/// Unused subscriptions accumulate for this long.
+const SUBSCRIPTION_BURST_DURATION: Duration = Duration::from_millis(100);
+/// A move for balance counts as this many subscriptions.
+const BALANCE_COST: f64 = 2.0;
+
+/// Limits the subscriptions that can wait.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SubscriptionBudget {
+    bucket: TokenBucket,
+    pub(super) stream_count: usize,
+}
+
+impl SubscriptionBudget {
+    pub(super) fn take_for_repair(&mut self, now: Instant) -> bool {
+        self.take_tokens(now, 1.0, SUBSCRIPTION_BURST_DURATION)
+    }
+
+    /// Leaves half of the bucket, so that repairs come first.
+    pub(super) fn take_for_balance(&mut self, now: Instant) -> bool {
+        self.take_tokens(now, BALANCE_COST, SUBSCRIPTION_BURST_DURATION / 2)
+    }
+
+    fn take_tokens(&mut self, now: Instant, token_count: f64, burst: Duration) -> bool {
+        let rate =
+            MIN_SUBSCRIPTION_RATE.max(self.stream_count as f64 / MAX_REPAIR_DURATION.as_secs_f64());
+        let is_available = self.bucket.refill_tokens(now, rate, burst) >= token_count;
+        if is_available {
+            self.bucket.take_tokens(token_count);
+        }
+        is_available
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Timer {
+    Hedge,
+    Review,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Context {
+    pub(super) settings: ConsumerSettings,
+    /// The time for which the consumer has been receiving. It excludes the consumer's own pauses.
+    pub(super) now: Instant,
+    pub(super) links: Links,
+    pub(super) nodes: NodeTable,
+    /// Those of the batch that is being handled.
+    pub(super) arrivals: Arrivals,
+    pub(super) subscription_budget: SubscriptionBudget,
+    pub(super) hedge_budget: HedgeBudget,
+    /// Shared by all timelines, so that a timeline that is added again never reuses an epoch.
+    pub(super) epoch_counter: u64,
+    /// A superfluous timer has no effect, so none is cancelled.
+    pub(super) timers: BinaryHeap<Reverse<(Instant, Timer, TimelineId)>>,
+    /// Whether some stream may have work for the next sweep.
+    pub(super) needs_sweep: bool,
+    pub(super) chunks: Vec<Chunk>,
+    pub(super) events: Vec<ConsumerEvent>,
+}
+
+impl Context {
+    pub(super) fn start_timer(&mut self, timer: Timer, timeline: TimelineId, delay: Duration) {
+        (self.timers).push(Reverse((self.now + delay, timer, timeline)));
+    }
+
+    pub(super) fn get_lag_timeout(&self) -> Duration {
+        (self.settings.lag_timeout + self.nodes.get_jitter()).min(self.settings.stall_timeout)
+    }
+
+    pub(super) fn is_responsive(&self, node: NodeId) -> bool {
+        self.nodes.get_node(node).is_responsive()
+    }
+
+    pub(super) fn add_member(&mut self, id: NodeId) {
+        self.nodes.get_node_mut(id).timeline_count += 1;
+        if !self.links.is_requested(id) && !self.links.is_open(id) {
+            self.nodes.reset_session(id, true);
+        }
+        self.links.connect_node(id);
+    }
+
+    pub(super) fn remove_member(&mut self, node: NodeId) {
+        self.nodes.get_node_mut(node).timeline_count -= 1;
+    }
+
+    pub(super) fn send_subscription(
+        &mut self,
+        timeline: TimelineId,
+        node: NodeId,
+        role: Role,
+        (claim, lsn, term): (u64, Lsn, Term),
+    ) -> Lease {
+        self.epoch_counter = self.epoch_counter.saturating_add(1);
+        let counter = self.epoch_counter;
+        let epoch = StreamEpoch { claim, counter };
+        let request = Subscribe {
+            epoch,
+            lsn,
+            term,
+            max_copy_rate: (role == Role::Standby).then_some(self.settings.max_copy_rate),
+        };
+        (self.links).send_request(node, timeline, RequestBody::Subscribe(request));
+        self.nodes.get_node_mut(node).add_streams(1);
+        Lease::new(node, role, epoch, lsn)
+    }
+
+    pub(super) fn revoke_lease(&mut self, timeline: TimelineId, lease: &Lease) {
+        (self.links).send_request(lease.node, timeline, RequestBody::Unsubscribe(lease.epoch));
+        self.nodes.get_node_mut(lease.node).add_streams(-1);
+    }
+}

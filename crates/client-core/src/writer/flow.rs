@@ -1,0 +1,192 @@
+//! Decides from the log nodes' credit which timelines may send. See `docs/overload.md`.
+//!
+//! A session delivers in order, so whatever it queues delays every timeline and every commit
+//! announcement on it. Without credit, appends therefore wait in their timeline, where small records
+//! merge and quiet timelines can pass.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use walbroker_catalog::ConsumerSpec;
+use walbroker_core::flow::{FairQueue, QueuePosition};
+use walbroker_core::protocol::{AppendCredit, compute_cost};
+use walbroker_core::{Instant, Membership, NodeId, TimelineId};
+
+/// No timeline waits for a replica that is this far beyond its credit. It is too slow to keep up.
+const MAX_AWAITED_EXCESS_COST: u64 = 64 << 20;
+/// A timeline that leads its share by less than this needs only a quorum's credit.
+const QUIET_LEAD_COST: u64 = 16 << 10;
+
+/// What selects the credits that apply to a timeline.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Route {
+    pub(super) membership: Membership,
+    pub(super) consumer: ConsumerSpec,
+}
+
+#[derive(Clone, Debug, Default)]
+struct LinkCredit {
+    sent_cost: u64,
+    /// `None` sets no limit. Version 0.3.0 sends no credit.
+    credit: Option<AppendCredit>,
+    /// What the timelines of slow consumers may still send.
+    consumer_bytes: u64,
+    wait_deadline: Instant,
+}
+
+impl LinkCredit {
+    /// Returns how far the session is beyond its credit, if it has reached it.
+    fn find_excess_cost(&self) -> Option<u64> {
+        self.sent_cost.checked_sub(self.credit.as_ref()?.limit_cost)
+    }
+
+    fn get_slow_consumers(&self) -> &[ConsumerSpec] {
+        self.credit
+            .as_ref()
+            .map_or(&[], |credit| &credit.slow_consumers)
+    }
+
+    /// Returns whether any timeline lacks credit.
+    fn is_exhausted(&self) -> bool {
+        self.find_excess_cost().is_some()
+            || (self.consumer_bytes == 0 && !self.get_slow_consumers().is_empty())
+    }
+
+    fn has_credit(&self, consumer: ConsumerSpec) -> bool {
+        self.find_excess_cost().is_none()
+            && (self.consumer_bytes > 0 || !self.get_slow_consumers().contains(&consumer))
+    }
+
+    fn is_awaited(&self, now: Instant) -> bool {
+        now < self.wait_deadline
+            && self
+                .find_excess_cost()
+                .is_some_and(|cost| cost < MAX_AWAITED_EXCESS_COST)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct FlowControl {
+    /// The timelines with held appends.
+    pub(super) queue: FairQueue<TimelineId, Route>,
+    /// Whether a timeline of `queue` may have become able to send.
+    pub(super) is_dirty: bool,
+    /// The open sessions.
+    links: FxHashMap<NodeId, LinkCredit>,
+    exhausted_count: usize,
+    /// When the first node stops being awaited.
+    wait_deadline: Option<Instant>,
+}
+
+impl FlowControl {
+    pub(super) fn reset_link(&mut self, node: NodeId, is_open: bool) {
+        self.update_link(node, |link| *link = LinkCredit::default());
+        if !is_open {
+            self.links.remove(&node);
+        }
+        self.is_dirty = true;
+    }
+
+    /// Returns whether `node` sends credit, and so understands reservations.
+    pub(super) fn is_credit_enabled(&self, node: NodeId) -> bool {
+        self.links
+            .get(&node)
+            .is_some_and(|link| link.credit.is_some())
+    }
+
+    /// Counts an append on the open session with `node`. Returns whether it is the first.
+    pub(super) fn record_append(
+        &mut self,
+        node: NodeId,
+        consumer: ConsumerSpec,
+        byte_count: usize,
+    ) -> bool {
+        let cost = compute_cost(1, byte_count);
+        let link = self.update_link(node, |link| {
+            link.sent_cost += cost;
+            if link.get_slow_consumers().contains(&consumer) {
+                link.consumer_bytes = link.consumer_bytes.saturating_sub(byte_count as u64);
+            }
+        });
+        link.sent_cost == cost
+    }
+
+    pub(super) fn handle_credit(&mut self, now: Instant, node: NodeId, credit: AppendCredit) {
+        self.update_link(node, |link| {
+            link.wait_deadline = now + Duration::from_millis(credit.wait_millis.into());
+            link.consumer_bytes = link.consumer_bytes.max(credit.consumer_bytes);
+            link.credit = Some(credit);
+        });
+        self.is_dirty = true;
+    }
+
+    pub(super) fn get_next_deadline(&self) -> Option<Instant> {
+        self.wait_deadline.filter(|_| !self.queue.is_empty())
+    }
+
+    pub(super) fn handle_tick(&mut self, now: Instant) {
+        self.is_dirty |= self
+            .wait_deadline
+            .take_if(|deadline| *deadline <= now)
+            .is_some();
+    }
+
+    /// Returns whether every open session of `route` has credit, and no waiting timeline could use it.
+    #[inline]
+    pub(super) fn may_bypass_queue(&self, route: &Route) -> bool {
+        (self.queue.is_empty() || !self.is_dirty)
+            && (self.exhausted_count == 0 || self.iter_exhausted(route).next().is_none())
+    }
+
+    /// Returns the first waiting timeline after `previous` that may send.
+    pub(super) fn find_sendable(
+        &self,
+        now: Instant,
+        previous: Option<QueuePosition<TimelineId>>,
+    ) -> Option<QueuePosition<TimelineId>> {
+        let mut waiting = self.queue.iter_after(previous);
+        waiting
+            .find_map(|(position, route)| self.may_send(now, position.1, route).then_some(position))
+    }
+
+    /// Notes that [`Self::find_sendable`] has found no more.
+    pub(super) fn finish_scan(&mut self, now: Instant) {
+        self.is_dirty = false;
+        let deadlines = self.links.values().map(|link| link.wait_deadline);
+        self.wait_deadline = deadlines.filter(|&deadline| deadline > now).min();
+        if self.exhausted_count == 0 {
+            self.queue.advance_time(None);
+        }
+    }
+
+    pub(super) fn may_send(&self, now: Instant, timeline: TimelineId, route: &Route) -> bool {
+        let has_credit = |node| {
+            self.links
+                .get(&node)
+                .is_some_and(|link| link.has_credit(route.consumer))
+        };
+        if !route.membership.has_quorum(has_credit) {
+            // Appends that wait for an outage are no backlog.
+            return self.iter_exhausted(route).next().is_none();
+        }
+        !self.iter_exhausted(route).any(|link| link.is_awaited(now))
+            || self.queue.get_lead(timeline) < QUIET_LEAD_COST
+    }
+
+    fn iter_exhausted(&self, route: &Route) -> impl Iterator<Item = &LinkCredit> {
+        let links = route
+            .membership
+            .iter_nodes()
+            .filter_map(|node| self.links.get(&node));
+        links.filter(|link| !link.has_credit(route.consumer))
+    }
+
+    #[inline]
+    fn update_link(&mut self, node: NodeId, update: impl FnOnce(&mut LinkCredit)) -> &LinkCredit {
+        let link = self.links.entry(node).or_default();
+        self.exhausted_count -= usize::from(link.is_exhausted());
+        update(link);
+        self.exhausted_count += usize::from(link.is_exhausted());
+        link
+    }
+}

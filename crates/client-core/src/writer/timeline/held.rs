@@ -1,0 +1,108 @@
+//! The appends that wait for credit. They have their LSNs, but no replica has seen them, so nothing
+//! else in the protocol depends on them.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use walbroker_core::Lsn;
+use walbroker_core::protocol::compute_cost;
+
+use super::TimelineWriter;
+use super::merging::{MAX_MERGED_BYTES, merge_chunks};
+use super::reservations::count_chunks_below;
+use crate::writer::Context;
+use crate::writer::capacity::MAX_BACKLOG_BYTES;
+use crate::writer::flow::Route;
+
+/// What a timeline sends before the queue selects the next one.
+const TURN_COST: u64 = 64 << 10;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct HeldChunks {
+    /// They start at the timeline's `end_lsn`.
+    chunks: VecDeque<(Lsn, Bytes)>,
+    byte_count: u64,
+}
+
+impl TimelineWriter {
+    pub(in crate::writer) fn get_held_bytes(&self) -> u64 {
+        self.held.as_ref().map_or(0, |held| held.byte_count)
+    }
+
+    /// Sends `chunk` with the appends that directly follow it, or queues it if a replica lacks credit.
+    pub(super) fn submit_chunk(&mut self, context: &mut Context, chunk: Bytes) {
+        if self.held.is_none() {
+            let (flow, route) = (&mut context.flow, self.get_route());
+            if flow.may_bypass_queue(&route) {
+                let (_, start_lsn) = *context.unsent.get_or_insert((self.index, self.end_lsn));
+                self.buffer_chunk(chunk);
+                if self.end_lsn - start_lsn >= MAX_MERGED_BYTES as u64 {
+                    context.unsent = None;
+                    self.send_chunks(context, start_lsn);
+                }
+                return;
+            }
+            flow.queue.enqueue_flow(self.id, self.tenant, route);
+            flow.is_dirty |= flow.may_send(context.now, self.id, &route);
+        }
+        let held = self.held.get_or_insert_default();
+        let lsn = self.end_lsn + held.byte_count;
+        held.byte_count += chunk.len() as u64;
+        held.chunks.push_back((lsn, chunk));
+    }
+
+    /// Sends one turn of the held chunks. The timeline must be in the queue.
+    pub(in crate::writer) fn release_chunks(&mut self, context: &mut Context) {
+        let mut held = self.held.take().expect("a queued timeline holds chunks");
+        let (start_lsn, mut cost) = (self.end_lsn, 0);
+        for (_, chunk) in merge_chunks(held.chunks.iter()) {
+            cost += compute_cost(1, chunk.len());
+            self.buffer_chunk(chunk);
+            if cost >= TURN_COST {
+                break;
+            }
+        }
+        self.send_chunks(context, start_lsn);
+        // A backlog from before the others waited exceeds its share of the buffer. It gets as many
+        // shares of the rate, so that all backlogs commit in about the same time.
+        let queue = &mut context.flow.queue;
+        let share_bytes = (MAX_BACKLOG_BYTES / queue.get_flow_count(self.tenant)).max(cost);
+        let cost = (cost * share_bytes).div_ceil(held.byte_count.max(share_bytes));
+        held.byte_count -= self.end_lsn - start_lsn;
+        if held.byte_count > 0 {
+            let sent_count = held.chunks.partition_point(|chunk| chunk.0 < self.end_lsn);
+            held.chunks.drain(..sent_count);
+            self.held = Some(held);
+        } else {
+            queue.dequeue_flow(self.id);
+        }
+        queue.charge_flow(self.id, self.tenant, cost);
+    }
+
+    pub(super) fn get_route(&self) -> Route {
+        Route {
+            membership: self.membership,
+            consumer: self.consumer,
+        }
+    }
+
+    fn buffer_chunk(&mut self, chunk: Bytes) {
+        let lsn = self.end_lsn;
+        self.end_lsn = lsn + chunk.len() as u64;
+        self.buffer.push((lsn, chunk));
+    }
+
+    /// Sends the buffer from `start_lsn` on.
+    pub(in crate::writer) fn send_chunks(&mut self, context: &mut Context, start_lsn: Lsn) {
+        let (buffer, mut has_limited_replica) = (std::mem::take(&mut self.buffer), false);
+        for (lsn, data) in merge_chunks(buffer[count_chunks_below(&buffer, start_lsn)..].iter()) {
+            has_limited_replica |= self.broadcast_append(context, lsn, &data);
+        }
+        self.buffer = buffer;
+        if has_limited_replica {
+            for (index, node) in self.membership.iter_nodes().enumerate() {
+                self.request_reservation(context, index, node);
+            }
+        }
+    }
+}

@@ -1,0 +1,399 @@
+//! The health of every node, and of the fleet as a whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use walbroker_core::progress::{NodeLoad, NodeRole, NodeView, TimelineView};
+use walbroker_core::{Instant, Membership, NodeId, RackKey, TimelineId};
+
+use super::correlation::{collect_probes, diagnose_links, find_unconsumed_timelines};
+use super::process::diagnose_verification;
+use super::report::is_replica_excluded;
+use super::timeline::{count_unknown_replicas, find_quorum_cause};
+use super::{Cause, Diagnosis, Finding, HealthBoard, Probe, Roster, RosterEntry};
+
+const REPLICA_COUNT: usize = 3;
+/// These keep a node from starting, so they stand until it reports again.
+const LASTING_CAUSES: [Cause; 2] = [Cause::WrongStore, Cause::CertificateExpired];
+const MAX_LISTED_TIMELINE_COUNT: usize = 10;
+
+/// What a broker knows about a cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct FleetObservation<'a> {
+    pub now: Instant,
+    pub roster: Option<&'a Roster>,
+    pub board: &'a HealthBoard,
+    pub sessions: &'a [NodeView],
+    /// False while a running node may be missing from `sessions`, as after the broker's start.
+    pub is_complete: bool,
+}
+
+/// The diagnosis of one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeHealth {
+    pub id: NodeId,
+    pub role: NodeRole,
+    pub rack: String,
+    /// `None` without a live session.
+    pub load: Option<NodeLoad>,
+    #[serde(flatten)]
+    pub diagnosis: Diagnosis,
+}
+
+impl NodeHealth {
+    /// Returns whether the node is known to take no part in quorums.
+    pub fn is_unavailable(&self) -> bool {
+        self.diagnosis.findings.iter().any(stops_node)
+    }
+}
+
+pub(super) fn stops_node(finding: &Finding) -> bool {
+    [
+        Cause::NodeDown,
+        Cause::Unreachable,
+        Cause::DiskStalled,
+        Cause::EventLoopStalled,
+    ]
+    .into_iter()
+    .any(|cause| finding.has_cause(cause))
+}
+
+/// The diagnosis of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FleetHealth {
+    /// Includes the findings of every node.
+    #[serde(flatten)]
+    pub diagnosis: Diagnosis,
+    /// `None` without a roster.
+    pub timeline_count: Option<u64>,
+    /// The number of timelines that are known to lack a quorum.
+    pub no_quorum_count: u64,
+    /// A sample of the timelines that have a problem of their own.
+    pub problem_timelines: Vec<TimelineId>,
+    /// Ordered by id.
+    pub nodes: Vec<NodeHealth>,
+    /// The [`NodeReport::store_name_hash`](super::NodeReport::store_name_hash) of each running node.
+    #[serde(default)]
+    pub store_name_hashes: BTreeSet<u64>,
+    /// From the nodes' reports, for the broker's census.
+    #[serde(skip)]
+    moves: BTreeMap<TimelineId, Membership>,
+    /// Each with its unconfirmed peers.
+    #[serde(skip)]
+    excluded_nodes: BTreeMap<NodeId, Vec<NodeId>>,
+}
+
+/// Diagnoses each node. The caller completes the result with [`FleetHealth::start_census`].
+pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
+    let FleetObservation { now, board, .. } = observation;
+    let roster = observation.roster.cloned().unwrap_or_default();
+    let mut probes = collect_probes(now, board, &roster);
+    let mut sessions: BTreeMap<_, _> = (observation.sessions.iter())
+        .filter(|view| !view.is_stale && !roster.removed_nodes.contains(&view.reporter.node))
+        .map(|view| (view.reporter.node, view))
+        .collect();
+    let mut nodes = Vec::new();
+    for entry in &roster.nodes {
+        let (id, session) = (entry.spec.id, sessions.remove(&entry.spec.id));
+        let mut probes = probes.remove(&id).unwrap_or_default();
+        probes.retain(|probe| probe.address == entry.spec.address);
+        let findings = diagnose_member(observation, entry, session, &probes);
+        nodes.push(NodeHealth {
+            id,
+            role: entry.spec.role,
+            rack: entry.spec.rack.clone(),
+            load: session.and_then(|view| view.load),
+            diagnosis: findings.into_iter().map(|it| it.with_node(id)).collect(),
+        });
+    }
+    // External consumers, and nodes that are newer than the roster.
+    nodes.extend(sessions.into_iter().map(|(id, view)| {
+        let is_external = view.reporter.role == NodeRole::PageServer;
+        let findings = match board.get_current_report(now, id) {
+            Some(report) => report.findings.clone(),
+            None if is_external => Vec::new(),
+            None => diagnose_load(view.load),
+        };
+        NodeHealth {
+            id,
+            role: view.reporter.role,
+            rack: view.reporter.rack.clone(),
+            load: view.load,
+            diagnosis: findings.into_iter().map(|it| it.with_node(id)).collect(),
+        }
+    }));
+    nodes.sort_by_key(|node| node.id);
+
+    let mut findings = Vec::new();
+    if observation.roster.is_none() {
+        let detail = "no node has sent the list of nodes since the broker started";
+        findings.push(Finding::new(Cause::IncompleteView, detail));
+    }
+    if !nodes.is_empty() && nodes.iter().all(|node| node.load.is_none()) {
+        let detail = "no node reaches this broker, which may itself be cut off";
+        findings.push(Finding::new(Cause::IncompleteView, detail));
+    }
+    let unconsumed_timelines = find_unconsumed_timelines(now, board);
+    if let Some(first) = unconsumed_timelines.first() {
+        let detail = format!("such as timeline {first}");
+        findings.push(Finding::new(Cause::ConsumerAbsent, detail));
+    }
+    let is_down = |id| (nodes.iter()).any(|node| node.id == id && node.is_unavailable());
+    let page_servers = (roster.nodes.iter()).filter(|it| it.spec.role == NodeRole::PageServer);
+    if page_servers.clone().next().is_some()
+        && page_servers.clone().all(|entry| is_down(entry.spec.id))
+    {
+        findings.push(Finding::new(Cause::NoPageServer, ""));
+    }
+    findings.extend(nodes.iter().flat_map(|it| it.diagnosis.findings.clone()));
+    let problem_timelines: BTreeSet<_> = (board.iter_current_reports(now))
+        .flat_map(|report| report.timeline_findings.iter().map(|it| it.timeline))
+        .collect();
+    let unconsumed_timelines = &BTreeSet::from_iter(unconsumed_timelines) - &problem_timelines;
+    let mut moves = Vec::from_iter(
+        board
+            .iter_current_reports(now)
+            .flat_map(|it| it.moves.clone()),
+    );
+    // The last entry of a timeline wins.
+    moves.sort_by_key(|(_, membership)| membership.version);
+    let mut health = FleetHealth {
+        diagnosis: findings.into_iter().collect(),
+        timeline_count: observation.roster.map(|it| board.count_timelines(it)),
+        no_quorum_count: 0,
+        problem_timelines: (problem_timelines.into_iter().chain(unconsumed_timelines))
+            .take(MAX_LISTED_TIMELINE_COUNT)
+            .collect(),
+        nodes,
+        store_name_hashes: (board.iter_current_reports(now))
+            .filter_map(|report| report.store_name_hash)
+            .collect(),
+        moves: moves.into_iter().collect(),
+        excluded_nodes: (board.iter_current_reports(now))
+            .filter(|report| report.is_excluded)
+            .map(|report| (report.node, report.unconfirmed_peers.clone()))
+            .collect(),
+    };
+    health.add_node_findings(diagnose_links(now, board, &health.nodes));
+    health
+}
+
+fn diagnose_member(
+    observation: FleetObservation,
+    entry: &RosterEntry,
+    session: Option<&NodeView>,
+    probes: &[&Probe],
+) -> Vec<Finding> {
+    let (board, id) = (observation.board, entry.spec.id);
+    let errors: Vec<_> = probes.iter().filter_map(|it| it.error.as_ref()).collect();
+    // A minority of failures is more likely the probers' own fault.
+    let probe_error =
+        (2 * errors.len() > probes.len()).then(|| format!("{}: {}", entry.spec.address, errors[0]));
+    let is_probed_successfully = match probes {
+        [] => {
+            board.has_probe_answer(id)
+                || (observation.roster).is_some_and(|roster| roster.answering_nodes.contains(&id))
+        }
+        _ => probe_error.is_none(),
+    };
+    let mut findings = match (session, board.get_current_report(observation.now, id)) {
+        (Some(_), Some(report)) => report.findings.clone(),
+        (Some(view), None) => diagnose_load(view.load),
+        (None, report) if is_probed_successfully || !observation.is_complete => {
+            let detail = "it has no session with the broker";
+            (report.into_iter().flat_map(|it| it.findings.clone()))
+                .chain([Finding::new(Cause::NotReporting, detail)])
+                .collect()
+        }
+        (None, _) => {
+            let last_findings = (board.get_last_report(id).into_iter()).flat_map(|it| &it.findings);
+            let lasting_findings = last_findings
+                .filter(|finding| LASTING_CAUSES.iter().any(|&cause| finding.has_cause(cause)));
+            (lasting_findings.cloned())
+                .chain([Finding::new(Cause::NodeDown, "")])
+                .collect()
+        }
+    };
+    if let (Some(_), Some(error)) = (session, probe_error) {
+        findings.push(match board.has_outlasted_probes(observation.now, id) {
+            true => Finding::new(Cause::Unreachable, error),
+            false => Finding::new(Cause::IncompleteView, format!("not yet reached at {error}")),
+        });
+    }
+    if entry.is_excluded {
+        findings.push(Finding::new(Cause::Excluded, ""));
+    }
+    findings
+}
+
+/// Judges a node that sends no report, such as a host's own log node.
+fn diagnose_load(load: Option<NodeLoad>) -> Vec<Finding> {
+    let load = load.unwrap_or_default();
+    let detail = match load.alarm_count {
+        0 => String::new(),
+        count => format!("it has {count} timelines in alarm"),
+    };
+    let findings = [Finding::new(Cause::NotReporting, detail)].into_iter();
+    findings.chain(diagnose_verification(&load)).collect()
+}
+
+/// Counts the timelines without a quorum, from the broker's progress reports.
+#[derive(Clone, Debug, Default)]
+pub struct QuorumCensus {
+    unavailable_nodes: BTreeSet<NodeId>,
+    excluded_nodes: BTreeMap<NodeId, Vec<NodeId>>,
+    unavailable_rack_count: usize,
+    moves: BTreeMap<TimelineId, Membership>,
+    reported_count: u64,
+    counts: BTreeMap<Cause, u64>,
+    sample: Vec<TimelineId>,
+}
+
+impl QuorumCensus {
+    /// Counts one timeline.
+    pub fn add_timeline(&mut self, view: &TimelineView) {
+        let replicas = (view.reports.iter().map(|view| &view.report))
+            .filter(|report| report.role == NodeRole::LogNode);
+        let report_count = replicas.clone().count();
+        if report_count == 0 {
+            return;
+        }
+        self.reported_count += 1;
+        let unknown_count = count_unknown_replicas(report_count, self.unavailable_rack_count);
+        let list_members = || match self.moves.get(&view.timeline) {
+            Some(membership) => Vec::from_iter(membership.iter_nodes()),
+            None => Vec::from_iter(replicas.clone().map(|report| report.node)),
+        };
+        let is_available = |node| {
+            !self.unavailable_nodes.contains(&node)
+                && !(self.excluded_nodes.get(&node))
+                    .is_some_and(|peers| is_replica_excluded(peers, &list_members()))
+        };
+        let available = replicas.clone().filter(|report| is_available(report.node));
+        let has_quorum = |count: usize| count + unknown_count > REPLICA_COUNT / 2;
+        let verified = available.clone().filter(|it| it.progress.is_verified);
+        let cause = match self.moves.get(&view.timeline) {
+            None => find_quorum_cause(has_quorum(available.count()), has_quorum(verified.count())),
+            Some(membership) => {
+                let is_unverified = |node| {
+                    (available.clone()).any(|it| it.node == node && !it.progress.is_verified)
+                };
+                find_quorum_cause(
+                    membership.has_quorum(is_available),
+                    membership.has_quorum(|node| is_available(node) && !is_unverified(node)),
+                )
+            }
+        };
+        if let Some(cause) = cause {
+            *self.counts.entry(cause).or_default() += 1;
+            if self.sample.len() < MAX_LISTED_TIMELINE_COUNT {
+                self.sample.push(view.timeline);
+            }
+        }
+    }
+}
+
+impl FleetHealth {
+    /// Creates the diagnosis of a client that has no broker's answer.
+    pub fn from_broker_error(error: impl ToString) -> Self {
+        Self {
+            diagnosis: [Finding::new(Cause::NoBroker, error)].into_iter().collect(),
+            timeline_count: None,
+            no_quorum_count: 0,
+            problem_timelines: Vec::new(),
+            nodes: Vec::new(),
+            store_name_hashes: BTreeSet::new(),
+            moves: BTreeMap::new(),
+            excluded_nodes: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the diagnosis of `node`.
+    pub fn get_node(&self, node: NodeId) -> Option<&NodeHealth> {
+        let index = self.nodes.binary_search_by_key(&node, |it| it.id).ok()?;
+        Some(&self.nodes[index])
+    }
+
+    /// Returns the findings on `node`, which may be an external consumer without a session. For a
+    /// page server they include that no other one can take over.
+    pub fn list_node_findings(&self, node: NodeId) -> Vec<Finding> {
+        let is_failed_page_server = (self.get_node(node))
+            .is_some_and(|it| it.role == NodeRole::PageServer && it.is_unavailable());
+        let is_relevant = |it: &&Finding| {
+            it.node == Some(node) || (is_failed_page_server && it.has_cause(Cause::NoPageServer))
+        };
+        Vec::from_iter(self.diagnosis.findings.iter().filter(is_relevant).cloned())
+    }
+
+    /// Counts the nodes without a live session. Of two brokers, the one with fewer has the better view.
+    pub fn count_disconnected_nodes(&self) -> usize {
+        self.nodes.iter().filter(|node| node.load.is_none()).count()
+    }
+
+    fn iter_log_nodes(&self) -> impl Iterator<Item = &NodeHealth> {
+        (self.nodes.iter()).filter(|node| node.role == NodeRole::LogNode)
+    }
+
+    fn count_racks(&self, is_included: impl Fn(&&NodeHealth) -> bool) -> usize {
+        let nodes = self.iter_log_nodes().filter(is_included);
+        BTreeSet::from_iter(nodes.map(|node| RackKey::new(&node.rack))).len()
+    }
+
+    pub(super) fn count_unavailable_racks(&self) -> usize {
+        self.count_racks(|node| node.is_unavailable())
+    }
+
+    /// Returns a census for the caller to feed and pass to [`Self::finish_census`]. A timeline has
+    /// one replica per rack in each of its sets, so none is needed while at most one rack is impaired.
+    pub fn start_census(&self) -> Option<QuorumCensus> {
+        let impaired_rack_count = self.count_racks(|node| {
+            node.is_unavailable()
+                || self.excluded_nodes.contains_key(&node.id)
+                || node.diagnosis.find_cause(Cause::Unverified).is_some()
+        });
+        (impaired_rack_count > 1).then(|| QuorumCensus {
+            unavailable_nodes: (self.iter_log_nodes().filter(|node| node.is_unavailable()))
+                .map(|node| node.id)
+                .collect(),
+            unavailable_rack_count: self.count_unavailable_racks(),
+            excluded_nodes: self.excluded_nodes.clone(),
+            moves: self.moves.clone(),
+            ..QuorumCensus::default()
+        })
+    }
+
+    /// Adds the findings of `census`, which has seen every timeline that the broker knows.
+    pub fn finish_census(&mut self, mut census: QuorumCensus) {
+        if census.unavailable_rack_count >= REPLICA_COUNT {
+            let timeline_count = self.timeline_count.unwrap_or_default();
+            *census.counts.entry(Cause::NoQuorum).or_default() +=
+                timeline_count.saturating_sub(census.reported_count);
+        }
+        census.counts.retain(|_, count| *count > 0);
+        self.no_quorum_count = census.counts.values().sum();
+        census
+            .sample
+            .retain(|it| !self.problem_timelines.contains(it));
+        self.problem_timelines.extend(census.sample);
+        self.add_findings(census.counts.into_iter().map(|(cause, count)| {
+            let suffix = if count == 1 { "" } else { "s" };
+            Finding::new(cause, format!("{count} timeline{suffix}"))
+        }));
+    }
+
+    /// Adds each finding to the fleet and, if the fleet lists it, to the finding's node.
+    pub fn add_node_findings(&mut self, findings: Vec<Finding>) {
+        for node in &mut self.nodes {
+            let own_findings = findings.iter().filter(|it| it.node == Some(node.id));
+            let earlier_findings = std::mem::take(&mut node.diagnosis.findings).into_iter();
+            node.diagnosis = earlier_findings.chain(own_findings.cloned()).collect();
+        }
+        self.add_findings(findings);
+    }
+
+    /// Adds findings on the whole fleet, which precede the nodes' findings of the same state.
+    pub fn add_findings(&mut self, findings: impl IntoIterator<Item = Finding>) {
+        let earlier_findings = std::mem::take(&mut self.diagnosis.findings);
+        self.diagnosis = findings.into_iter().chain(earlier_findings).collect();
+    }
+}

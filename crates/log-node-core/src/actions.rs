@@ -1,0 +1,279 @@
+//! What a log node asks of its driver, and the driver's answers.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use walbroker_catalog::ConsumerSpec;
+use walbroker_core::progress::{NodeLoad, Progress};
+use walbroker_core::protocol::{Alarm, RangeChecksum};
+use walbroker_core::storage::{TailId, TailListing};
+use walbroker_core::store_verification::ObjectDigest;
+use walbroker_core::{
+    Generation, LeaseEpoch, Lsn, NodeId, SegmentIndex, SegmentSize, TenantId, Term, TimelineId,
+};
+
+use super::DetachedSegments;
+
+/// Names an incoming session. The driver never uses one id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub u64);
+
+/// Pairs an [`Action`] with its [`Completion`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TaskId(pub u64);
+
+/// Where a contiguous piece of a log is stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReadPart {
+    Disk(Range<Lsn>),
+    /// A range within one uploaded segment.
+    Segment(Range<Lsn>),
+    /// A byte range of one of this node's tail objects.
+    Tail(TailId, Range<u64>),
+}
+
+/// A range of a log, as the concatenation of `parts`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadPlan {
+    pub timeline: TimelineId,
+    pub segment_size: SegmentSize,
+    pub range: Range<Lsn>,
+    pub parts: Vec<ReadPart>,
+    /// The log below this LSN is read from uploaded segments.
+    pub segments_end_lsn: Lsn,
+}
+
+impl ReadPlan {
+    /// Returns whether a part is in a tail object.
+    pub fn has_tail(&self) -> bool {
+        self.parts
+            .iter()
+            .any(|part| matches!(part, ReadPart::Tail(..)))
+    }
+
+    /// Returns the length of the range.
+    pub fn get_byte_count(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+}
+
+/// Work for the driver. Each variant with a [`Completion`] of the same name must be completed
+/// exactly once, with a failure after a timeout if necessary.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    Read {
+        task: TaskId,
+        plan: ReadPlan,
+    },
+    /// Read one segment and create it in the object store if it is absent. Report success with
+    /// [`Completion::SegmentWritten`].
+    Upload {
+        plan: ReadPlan,
+        segment: SegmentIndex,
+    },
+    /// Have another node find the segment in its store, and report [`Completion::Upload`].
+    VerifySegment(WrittenSegment),
+    /// Compare `plan` with the uploaded segment in this node's store. If the digests differ or the
+    /// object is missing, upload and verify it. The driver bounds the memory of these tasks.
+    CompareSegment {
+        plan: ReadPlan,
+        segment: SegmentIndex,
+        /// If the store fails, it suffices that other log nodes find the digest in theirs.
+        may_delegate: bool,
+        /// The bytes may be a faulty writer's second content. Upload them only if a member has
+        /// verified an object with their digest.
+        is_withheld: bool,
+    },
+    /// Copy these segments durably out of the log. Until each has been compared as for
+    /// `CompareSegment`, count the copy in [`DiskUsage`] and ignore `DeleteTail` for its objects.
+    DetachSegments(Box<DetachedSegments>),
+    /// Store the concatenation of `plans` as a tail object. If a plan has a [`ReadPart::Tail`] and
+    /// cannot be read, read its range from a peer, as for `Upload` and `CompareSegment`. If that
+    /// fails too, store zeros for it, unless no plan is left.
+    Offload {
+        tail: TailId,
+        plans: Vec<ReadPlan>,
+    },
+    ListTails,
+    /// Find the end of the stored segments of a timeline whose log is empty at `start_lsn`.
+    FindSegmentsEnd {
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+        start_lsn: Lsn,
+    },
+    /// Test whether the object store accepts this node's writes.
+    ProbeStore,
+    /// Store a [`walbroker_core::storage::DeletionIntent`], read the catalog, and delete the object only if
+    /// this generation is still current. [`walbroker_core::rules::select_usable_tails`] relies on that order.
+    /// A failure needs no report: the next listing finds the object again.
+    DeleteTail(TailId),
+    /// Commit [`walbroker_catalog::AdmissionChange::Exclude`] for those of these nodes that still have
+    /// the generation, and then report [`Completion::ChangeAdmission`] whatever the outcome.
+    ExcludeNodes(Vec<(NodeId, Generation)>),
+    /// Like `ExcludeNodes`, with [`walbroker_catalog::AdmissionChange::Admit`] for this node.
+    AdmitNode(Generation),
+    /// Close these incoming sessions and all outgoing ones, which the node has already forgotten.
+    /// Open new ones with [`super::LogNode::get_session_options`].
+    ReopenSessions(Vec<SessionId>),
+    /// Look for a newer catalog now.
+    RefreshCatalog,
+    /// Subscribe to the timeline at the broker. It precedes every `PublishProgress`, and is repeated
+    /// when the consumer changes.
+    RegisterTimeline(TimelineId, TenantId, ConsumerSpec),
+    UnregisterTimeline(TimelineId),
+    PublishProgress(TimelineId, Progress),
+    PublishLoad(NodeLoad),
+    RecordEvent(Event),
+    /// Another process has taken this generation for the node's id. This one must exit.
+    Exit(Generation),
+}
+
+/// A segment that this node's store holds, and that does not count yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WrittenSegment {
+    pub timeline: TimelineId,
+    pub segment: SegmentIndex,
+    pub digest: ObjectDigest,
+}
+
+/// The result of an [`Action::Upload`] or [`Action::CompareSegment`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UploadOutcome {
+    /// The object has the committed content, and another node has found it.
+    Stored,
+    Mismatch,
+    /// Withheld bytes differ from an object whose digest a member has verified.
+    Superseded,
+    Failed,
+}
+
+/// The result of an [`Action`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Completion {
+    Read {
+        task: TaskId,
+        result: Result<Bytes, String>,
+    },
+    SegmentWritten(WrittenSegment),
+    Upload {
+        timeline: TimelineId,
+        segment: SegmentIndex,
+        outcome: UploadOutcome,
+    },
+    CompareSegment {
+        timeline: TimelineId,
+        segment: SegmentIndex,
+        outcome: UploadOutcome,
+    },
+    DetachSegments {
+        timeline: TimelineId,
+        is_stored: bool,
+    },
+    Offload {
+        tail: TailId,
+        is_stored: bool,
+        /// The indexes of the plans for which the object holds only zeros.
+        unreadable_indexes: Vec<usize>,
+        /// [`RangeChecksum::from_bytes`] of each plan's bytes, if they were read.
+        checksums: Vec<RangeChecksum>,
+    },
+    ChangeAdmission,
+    /// `None` if the listing failed.
+    ListTails(Option<TailListing>),
+    FindSegmentsEnd {
+        timeline: TimelineId,
+        /// `start_lsn` if the store has no segment, and `None` if a request failed.
+        end_lsn: Option<Lsn>,
+    },
+    ProbeStore {
+        is_writable: bool,
+    },
+}
+
+/// A decision, for the audit log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// The replica has durably discarded its log below `lsn`.
+    Trimmed {
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
+    /// The replica has moved its log below `lsn` to a tail object, or left that part of a matched
+    /// segment to the store.
+    Offloaded {
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
+    /// The replica has moved the extent that ends at `lsn` out of a sparse tail object.
+    ExtentRelocated {
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
+    /// A quorum has granted `epoch`, for the first time in this process, while `segment` waited.
+    LeaseAcquired {
+        timeline: TimelineId,
+        epoch: LeaseEpoch,
+        segment: SegmentIndex,
+    },
+    UploadStarted {
+        timeline: TimelineId,
+        epoch: LeaseEpoch,
+        segment: SegmentIndex,
+    },
+    /// An upload without the lease, of a segment that its holder would not reach in time.
+    AssistanceStarted {
+        timeline: TimelineId,
+        segment: SegmentIndex,
+    },
+    UploadFinished {
+        timeline: TimelineId,
+        segment: SegmentIndex,
+        outcome: UploadOutcome,
+    },
+    /// The replica has completed its reconciliation.
+    Verified {
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
+    TailRecovered {
+        timeline: TimelineId,
+        term: Term,
+        lsn: Lsn,
+    },
+    AlarmRaised {
+        timeline: TimelineId,
+        alarm: Alarm,
+    },
+    /// The log's files have reached a new peak above `disk_budget`, however briefly.
+    DiskBudgetExceeded {
+        peak_bytes: u64,
+    },
+}
+
+/// The state of the disk, as the driver measures it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DiskUsage {
+    /// The size of the node's files.
+    pub used_bytes: u64,
+    /// The part of `used_bytes` that compaction cannot free.
+    pub live_bytes: u64,
+    pub budget_bytes: u64,
+    /// Slows admission: 0 while compaction keeps up, and at most 1.
+    pub compaction_debt: f32,
+}
+
+/// Gauges over all replicas, at most a sweep old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NodeStatistics {
+    pub load: NodeLoad,
+    /// Verified replicas that are behind a known commit.
+    pub lagging_count: u32,
+    pub retained_bytes: u64,
+    /// The part of `retained_bytes` that is not known to be committed.
+    pub uncommitted_bytes: u64,
+    /// The age of the oldest complete, committed segment that is not known to be stored.
+    pub max_upload_wait: std::time::Duration,
+}

@@ -1,0 +1,330 @@
+//! The state that all replicas of a node share.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use walbroker_catalog::TimelineSpec;
+use walbroker_client_core::writer::{Writer, WriterSettings};
+use walbroker_core::flow::{TenantUsage, TokenBucket};
+use walbroker_core::peer_table::{PeerState, PeerTable};
+use walbroker_core::progress::Incarnation;
+use walbroker_core::protocol::{
+    Flushed, Refusal, Refused, ReplyBody, RequestBody, RequestTag, Response,
+};
+use walbroker_core::storage::TailId;
+use walbroker_core::timeouts::LOG_NODE_PEER_TIMEOUTS;
+use walbroker_core::{
+    CatalogVersion, Generation, Instant, Membership, MembershipVersion, NodeId, SegmentIndex,
+    TimelineId,
+};
+
+use super::acknowledgement_queue::AcknowledgementQueue;
+use super::admission::AdmissionController;
+use super::disk_queue::{BatchNumber, DiskQueue, Output};
+use super::exclusion::ExclusionState;
+use super::fetches::FetchQueue;
+use super::health::{OffloadHealth, PeerProcess, StoreHealth};
+use super::metadata::TailExtent;
+use super::observations::Observations;
+use super::read_queue::ReadQueue;
+use super::record_cache::RecordCache;
+use super::replica::{
+    ActiveComparison, ActiveDetachment, MAX_COMPARISON_COUNT, MAX_DETACHMENT_BYTES,
+    MAX_DETACHMENT_COUNT,
+};
+use super::sessions::Sessions;
+use super::tail_table::TailTable;
+use super::transfers::TransferQueue;
+use super::upload_queue::UploadQueue;
+use super::{Action, DiskUsage, Event, LogNodeSettings, NodeIdentity, SessionId};
+
+#[derive(Debug)]
+pub(super) struct Context {
+    pub(super) settings: LogNodeSettings,
+    pub(super) node: NodeId,
+    pub(super) incarnation: Incarnation,
+    pub(super) now: Instant,
+    /// When the node last recovered from a pause or a disk stall, during which no writer could
+    /// commit through it.
+    pub(super) resume_time: Instant,
+    pub(super) sessions: Sessions,
+    /// Runs tail recovery. Its links and generations serve all other peer traffic too.
+    pub(super) writer: Writer,
+    pub(super) actions: VecDeque<Action>,
+    pub(super) acknowledgements: AcknowledgementQueue,
+    /// The replicas that store their positions, each with its deadline, earliest first.
+    pub(super) position_saves: VecDeque<(Instant, TimelineId)>,
+    pub(super) admission: AdmissionController,
+    pub(super) disk: DiskQueue,
+    pub(super) disk_usage: DiskUsage,
+    /// The batch with the newest node metadata. Every reply waits for it, so that a peer's new
+    /// generation is durable before its reconciliation is answered.
+    pub(super) metadata_batch: BatchNumber,
+    pub(super) peers: PeerTable<PeerProcess>,
+    /// Empty if the node signs no votes.
+    pub(super) vote_key: Bytes,
+    /// From each peer's last status.
+    pub(super) peer_vote_keys: FxHashMap<NodeId, Bytes>,
+    pub(super) exclusion: ExclusionState,
+    pub(super) store: StoreHealth,
+    pub(super) reads: ReadQueue,
+    pub(super) fetches: FetchQueue,
+    pub(super) probe_budget: TokenBucket,
+    pub(super) uploads: UploadQueue,
+    /// Each has the [`StoreHealth::resumption_count`] of its start.
+    pub(super) comparisons: TransferQueue<(TimelineId, SegmentIndex), TimelineId, ActiveComparison>,
+    pub(super) detachments: TransferQueue<TimelineId, TimelineId, ActiveDetachment>,
+    /// The replicas that wait for `store_check_count` to fall below its limit.
+    pub(super) queued_store_checks: VecDeque<TimelineId>,
+    /// The number of [`Action::FindSegmentsEnd`] in flight.
+    pub(super) store_check_count: usize,
+    pub(super) cache: RecordCache,
+    pub(super) gap_bytes: TenantUsage,
+    pub(super) replica_count: u64,
+    /// Exact at all times: consumers balance by it, and a count from the last sweep makes them all
+    /// choose the same node.
+    pub(super) stream_count: u32,
+    /// The total of the last sweep.
+    pub(super) uncommitted_bytes: u64,
+    pub(super) offloads: OffloadHealth,
+    pub(super) tails: TailTable,
+    pub(super) needs_catalog: bool,
+    pub(super) is_draining: bool,
+    /// The version that the replicas reflect.
+    pub(super) catalog_version: CatalogVersion,
+    pub(super) refusal_cause: Option<Box<str>>,
+    pub(super) refusal_counts: super::RefusalCounts,
+    pub(super) observations: Observations,
+    last_id: u64,
+}
+
+impl Context {
+    pub(super) fn new(
+        settings: LogNodeSettings,
+        identity: NodeIdentity,
+        now: Instant,
+        disk_usage: DiskUsage,
+        first_id: u64,
+    ) -> Self {
+        Self {
+            settings,
+            node: identity.node,
+            incarnation: identity.incarnation,
+            now,
+            resume_time: now,
+            sessions: Sessions::default(),
+            writer: Writer::new(WriterSettings::default()),
+            actions: VecDeque::new(),
+            acknowledgements: AcknowledgementQueue::default(),
+            position_saves: VecDeque::new(),
+            admission: AdmissionController::new(settings.disk_stall_timeout),
+            disk: DiskQueue::default(),
+            disk_usage,
+            metadata_batch: BatchNumber::default(),
+            peers: PeerTable::new(now, LOG_NODE_PEER_TIMEOUTS),
+            vote_key: Bytes::new(),
+            peer_vote_keys: FxHashMap::default(),
+            exclusion: ExclusionState::default(),
+            store: StoreHealth::default(),
+            reads: ReadQueue::default(),
+            fetches: FetchQueue::new(identity.node, settings.transfer_bytes),
+            probe_budget: TokenBucket::default(),
+            uploads: UploadQueue::new(settings.transfer_bytes, settings.max_upload_count),
+            comparisons: TransferQueue::new(MAX_COMPARISON_COUNT, 0),
+            detachments: TransferQueue::new(MAX_DETACHMENT_COUNT, MAX_DETACHMENT_BYTES),
+            queued_store_checks: VecDeque::new(),
+            store_check_count: 0,
+            cache: RecordCache::default(),
+            gap_bytes: TenantUsage::default(),
+            replica_count: 0,
+            stream_count: 0,
+            uncommitted_bytes: 0,
+            offloads: OffloadHealth::default(),
+            tails: TailTable::default(),
+            needs_catalog: false,
+            is_draining: false,
+            catalog_version: CatalogVersion::default(),
+            refusal_cause: None,
+            refusal_counts: Default::default(),
+            observations: Observations::default(),
+            last_id: first_id,
+        }
+    }
+
+    pub(super) fn allocate_id(&mut self) -> u64 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
+    }
+
+    pub(super) fn is_disk_stalled(&self) -> bool {
+        self.disk
+            .get_write_start()
+            .is_some_and(|start| self.now - start > self.settings.disk_stall_timeout)
+    }
+
+    pub(super) fn is_peer_alive(&self, peer: NodeId) -> bool {
+        self.peers.get_state(self.now, peer) == PeerState::Alive
+    }
+
+    /// Returns whether `peer` is dead for this node, although another reports it alive.
+    pub(super) fn is_link_cut(&self, peer: NodeId) -> bool {
+        self.peers.get_state(self.now, peer) == PeerState::Dead
+            && self.peers.is_alive_anywhere(self.now, peer)
+    }
+
+    /// Returns whether a peer in `membership` runs version 0.4.0 or earlier, or `None` if unknown.
+    pub(super) fn has_previous_release(&self, membership: &Membership) -> Option<bool> {
+        let mut result = Some(false);
+        for peer in membership.iter_peers(self.node) {
+            match self.peers.get_details(peer).is_previous_release {
+                Some(true) => return Some(true),
+                Some(false) => {}
+                None => result = None,
+            }
+        }
+        result
+    }
+
+    /// Accepts a request of a replica's membership version or the next, whose quorums the sender
+    /// enforces. Refusing lower versions is what lets a joining replica copy a final state.
+    pub(super) fn check_membership(
+        &mut self,
+        membership: &Membership,
+        version: MembershipVersion,
+    ) -> Result<(), Refusal> {
+        if version < membership.version {
+            return Err(Refusal::StaleMembership(*membership));
+        }
+        self.needs_catalog |= version > membership.version;
+        if version > membership.version.next() {
+            return Err(Refusal::Unavailable(format!(
+                "its catalog has not reached membership version {version}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Emits `output` once `batch` and the node's metadata are durable.
+    pub(super) fn emit_after(&mut self, batch: BatchNumber, output: Output) {
+        match self
+            .disk
+            .find_waiting_outputs(batch.max(self.metadata_batch))
+        {
+            Some(outputs) => outputs.push(output),
+            None => self.emit_output(output),
+        }
+    }
+
+    /// Like [`Self::emit_after`] for an acknowledgement. It replaces the one at `position` among the
+    /// waiting outputs if it supersedes that one, and stores its own position there.
+    pub(super) fn acknowledge_after(
+        &mut self,
+        batch: BatchNumber,
+        position: &mut u32,
+        (session, timeline): (SessionId, TimelineId),
+        flushed: Flushed,
+    ) {
+        let Some(outputs) = (self.disk).find_waiting_outputs(batch.max(self.metadata_batch)) else {
+            return self.send_reply(session, timeline, ReplyBody::Flushed(flushed));
+        };
+        if let Some(Output::Reply(earlier_session, earlier_timeline, ReplyBody::Flushed(earlier))) =
+            outputs.get_mut(*position as usize)
+            && (*earlier_session, *earlier_timeline) == (session, timeline)
+            && (earlier.term, earlier.membership_version)
+                == (flushed.term, flushed.membership_version)
+        {
+            return earlier.flush_lsn = flushed.flush_lsn;
+        }
+        *position = outputs.len() as u32;
+        outputs.push(Output::Reply(
+            session,
+            timeline,
+            ReplyBody::Flushed(flushed),
+        ));
+    }
+
+    pub(super) fn emit_output(&mut self, output: Output) {
+        match output {
+            Output::Reply(session, timeline, body) => self.send_reply(session, timeline, body),
+            Output::Request(peer, timeline, RequestBody::Flushed(flushed)) => {
+                (self.acknowledgements).push_message(self.now, peer, (timeline, flushed))
+            }
+            Output::Request(peer, timeline, body) => {
+                self.writer.links_mut().send_request(peer, timeline, body);
+            }
+            Output::Action(action) => self.actions.push_back(action),
+        }
+    }
+
+    pub(super) fn send_reply(&mut self, session: SessionId, timeline: TimelineId, body: ReplyBody) {
+        self.sessions
+            .send_response(session, Response::Reply { timeline, body });
+    }
+
+    pub(super) fn send_refusal(
+        &mut self,
+        session: SessionId,
+        timeline: TimelineId,
+        tag: RequestTag,
+        refusal: Refusal,
+    ) {
+        self.refusal_counts.add_refusal(&refusal);
+        self.send_reply(
+            session,
+            timeline,
+            ReplyBody::Refused(Box::new(Refused { tag, refusal })),
+        );
+    }
+
+    pub(super) fn request_peer_states(&mut self, spec: &TimelineSpec) {
+        for peer in spec.membership.iter_peers(self.node) {
+            (self.writer.links_mut()).send_request(peer, spec.id, RequestBody::GetState);
+        }
+    }
+
+    pub(super) fn record_event(&mut self, event: Event) {
+        self.actions.push_back(Action::RecordEvent(event));
+    }
+
+    pub(super) fn save_metadata(&mut self) {
+        self.metadata_batch = self.disk.get_open_number();
+    }
+
+    pub(super) fn raise_generations(
+        &mut self,
+        entries: impl IntoIterator<Item = (NodeId, Generation)>,
+    ) {
+        let raised = self.writer.raise_generations(entries);
+        self.announce_generations(raised);
+    }
+
+    /// Tells every client of `raised` before any later reply, so that no quorum combines that
+    /// reply with one from a superseded disk.
+    pub(super) fn announce_generations(&mut self, raised: Vec<(NodeId, Generation)>) {
+        if !raised.is_empty() {
+            self.save_metadata();
+            self.handle_generation_change(&raised);
+            self.sessions
+                .broadcast_response(&Response::Generations(raised));
+        }
+    }
+
+    /// Drops `extent`, whose replica has queued metadata without it.
+    pub(super) fn release_extent(&mut self, extent: &TailExtent) {
+        self.tails.remove_extent(extent);
+        self.delete_unreferenced_tail(extent.tail);
+    }
+
+    /// If `tail` has no extent, deletes it once no durable metadata refers to it.
+    pub(super) fn delete_unreferenced_tail(&mut self, tail: TailId) {
+        if self.tails.contains(tail) {
+            return;
+        }
+        self.save_metadata();
+        self.emit_after(
+            self.metadata_batch,
+            Output::Action(Action::DeleteTail(tail)),
+        );
+    }
+}

@@ -1,0 +1,581 @@
+//! Routing of sessions, requests, peer replies and broker reports to replicas.
+
+use std::time::Duration;
+
+use walbroker_catalog::{Catalog, ConsumerSpec};
+use walbroker_core::links::LinkEvent;
+use walbroker_core::progress::{NodeRole, Report};
+use walbroker_core::protocol::{
+    Candidacy, Hello, Refusal, Refused, ReplyBody, Request, RequestBody, RequestTag, Response,
+    STREAM_WINDOW_BYTES, SessionError, SessionRole,
+};
+use walbroker_core::timeouts::HANDOVER_TIMEOUT;
+use walbroker_core::{Instant, NodeId, TimelineId};
+
+use super::admission::RequestCounts;
+use super::context::Context;
+use super::disk_queue::{BatchNumber, Output};
+use super::replica::Replica;
+use super::{LogNode, SessionId};
+
+/// Beyond either limit, a request for an unknown timeline is refused, and its sender retries.
+const MAX_EARLY_REQUEST_COUNT: usize = 4096;
+const EARLY_REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl LogNode {
+    /// Accepts or refuses an incoming session.
+    pub fn open_session(
+        &mut self,
+        now: Instant,
+        session: SessionId,
+        hello: &Hello,
+    ) -> Result<(), SessionError> {
+        let context = &mut self.context;
+        context.now = now;
+        if hello.cluster != self.identity.cluster {
+            return Err(SessionError::WrongCluster {
+                expected: hello.cluster,
+                actual: self.identity.cluster,
+            });
+        }
+        if hello.target != context.node {
+            return Err(SessionError::WrongNode {
+                expected: hello.target,
+                actual: context.node,
+            });
+        }
+        let limit = context.settings.max_session_count;
+        match hello.role {
+            // Clients must not be able to exclude the fleet's own nodes.
+            SessionRole::Client { .. }
+            | SessionRole::Consumer {
+                tenant: Some(_), ..
+            } if !context.sessions.has_capacity(hello.role, limit) => {
+                return Err(SessionError::TooManySessions { limit });
+            }
+            SessionRole::Peer { node, generation } => {
+                let current = context.writer.get_generations().get_generation(node);
+                // An excluded peer learns of its exclusion from the first response.
+                if generation.get_disk_generation() < current.get_disk_generation() {
+                    return Err(SessionError::StaleGeneration {
+                        node,
+                        generation,
+                        current,
+                    });
+                }
+                context.raise_generations([(node, generation)]);
+                context.exclusion.expire_status();
+                // A restarted peer keeps its leases while this node's own session is reconnecting.
+                context.peers.record_response(now, node);
+                context.peers.get_details_mut(node).is_draining = false;
+                // Its return waits for this session, even if their last shared timeline has moved.
+                if generation.is_excluded() {
+                    context.writer.links_mut().connect_node(node);
+                }
+            }
+            _ => {}
+        }
+        if context.is_return_expected() && !matches!(hello.role, SessionRole::Peer { .. }) {
+            context.sessions.deferred_hellos.insert(session, *hello);
+        } else {
+            self.start_session(session, hello);
+        }
+        Ok(())
+    }
+
+    /// Sends the first responses, which bind `session` to this node's current generation.
+    pub(super) fn start_session(&mut self, session: SessionId, hello: &Hello) {
+        let context = &mut self.context;
+        context.sessions.insert_session(context.now, session, hello);
+        context.sessions.send_response(
+            session,
+            Response::Generations(context.writer.get_generations().to_entries()),
+        );
+        // A consumer selects sources as soon as it has these first responses, and a peer acknowledges.
+        if !matches!(hello.role, SessionRole::Client { .. }) {
+            self.send_heartbeats();
+        }
+    }
+
+    /// Forgets a session and ends its streams.
+    pub fn close_session(&mut self, session: SessionId) {
+        self.context.sessions.deferred_hellos.remove(&session);
+        self.context.admission.remove_session(session);
+        if self
+            .context
+            .sessions
+            .remove_session(session)
+            .is_some_and(|closed| matches!(closed.role, SessionRole::Consumer { .. }))
+        {
+            self.context.sessions.closed_consumers.insert(session);
+        }
+    }
+
+    /// Ends the streams of all closed sessions in one pass over the replicas.
+    pub(super) fn end_closed_streams(&mut self) {
+        let sessions = std::mem::take(&mut self.context.sessions.closed_consumers);
+        if !sessions.is_empty() {
+            self.replicas.update_matching(
+                |replica| replica.has_any_consumer(&sessions),
+                |replica| replica.handle_consumer_exits(&mut self.context, &sessions),
+            );
+        }
+    }
+
+    /// Notes that `session` has sent more of a frame that is slow to arrive, and so is not silent.
+    pub fn record_slow_frame(&mut self, now: Instant, session: SessionId) {
+        if let Some(state) = self.context.sessions.get_session_mut(session) {
+            state.slow_frame_time = Some(now);
+        }
+    }
+
+    /// Handles a batch of requests from an open session.
+    pub fn handle_requests(&mut self, now: Instant, session: SessionId, requests: Vec<Request>) {
+        self.context.now = now;
+        // A client need not wait for the first response.
+        if let Some(hello) = self.context.sessions.deferred_hellos.remove(&session) {
+            self.start_session(session, &hello);
+        }
+        if self.context.exclusion.has_expired_sessions {
+            return;
+        }
+        self.apply_requested_timelines(&requests);
+        let Some(state) = self.context.sessions.get_session_mut(session) else {
+            return;
+        };
+        state.last_request_time = now;
+        let role = state.role;
+        if matches!(role, SessionRole::Peer { node, generation } if generation < self.context.writer.get_generations().get_generation(node))
+        {
+            return;
+        }
+        let counts =
+            matches!(role, SessionRole::Client { .. }).then(|| RequestCounts::new(&requests));
+        let indexes = (self.replicas).find_indexes(requests.iter().map(|request| request.timeline));
+        for (position, Request { timeline, body }) in requests.into_iter().enumerate() {
+            self.replicas.prefetch_ahead(&indexes, position);
+            if let RequestBody::Credit(byte_count) = body {
+                self.add_credit(session, byte_count);
+                continue;
+            }
+            if self.is_early_request(role, timeline, &body) {
+                self.context.needs_catalog = true;
+                let request = (now, session, Request { timeline, body });
+                self.context.sessions.early_requests.push(request);
+                continue;
+            }
+            let (context, tag) = (&mut self.context, body.get_tag());
+            let result = self.replicas.update_at(indexes[position], |replica| {
+                let is_former_owner = |node| {
+                    let move_time = self.former_owners.get(&(replica.spec.consumer, node));
+                    move_time.is_some_and(|&move_time| now - move_time < HANDOVER_TIMEOUT)
+                };
+                let is_page_server = |node| {
+                    let spec = self
+                        .applied_catalog
+                        .as_ref()
+                        .and_then(|it| it.get_node(node));
+                    spec.is_some_and(|spec| spec.role == NodeRole::PageServer)
+                };
+                let is_permitted_consumer = |node| {
+                    is_former_owner(node)
+                        || (is_follower_request(replica, &body) && is_page_server(node))
+                };
+                authorize_request(replica, context, role, &body, is_permitted_consumer)?;
+                dispatch_request(replica, context, session, role, body)
+            });
+            if let Err(refusal) = result.unwrap_or(Err(Refusal::UnknownTimeline)) {
+                context.needs_catalog |= refusal == Refusal::UnknownTimeline;
+                if let (Refusal::Unverified, RequestTag::Write(term), SessionRole::Client { .. }) =
+                    (&refusal, tag, role)
+                {
+                    (self.replicas).update_at(indexes[position], |replica| {
+                        replica.record_refused_writer(session, term)
+                    });
+                }
+                // Clients match these by their order, so a refusal must not overtake a state.
+                let replica = self.replicas.get_replica(timeline);
+                let batch = (replica
+                    .filter(|it| tag == RequestTag::GetState && is_visible(it, role)))
+                .map_or_else(BatchNumber::default, Replica::get_last_batch);
+                refuse_request(context, batch, session, timeline, Refused { tag, refusal });
+            }
+        }
+        if let Some(counts) = counts {
+            self.context.admission.charge_requests(session, counts);
+        }
+    }
+
+    /// A consumer can learn of a new timeline moments before its replicas do. A refusal
+    /// would cost it a retry delay, so its subscription waits for the catalog instead.
+    fn is_early_request(
+        &self,
+        role: SessionRole,
+        timeline: TimelineId,
+        body: &RequestBody,
+    ) -> bool {
+        use RequestBody::{Subscribe, Unsubscribe};
+        let limit = match body {
+            Subscribe(_) => MAX_EARLY_REQUEST_COUNT,
+            // It must not overtake a subscription that waits.
+            Unsubscribe(_) => 2 * MAX_EARLY_REQUEST_COUNT,
+            _ => return false,
+        };
+        self.context.sessions.early_requests.len() < limit
+            && !self.has_visible_replica(role, timeline)
+    }
+
+    fn has_visible_replica(&self, role: SessionRole, timeline: TimelineId) -> bool {
+        self.replicas
+            .get_replica(timeline)
+            .is_some_and(|replica| is_visible(replica, role))
+    }
+
+    /// Handles the early requests whose timeline has appeared, and refuses the expired ones.
+    pub(super) fn release_early_requests(&mut self) {
+        let now = self.context.now;
+        for entry in std::mem::take(&mut self.context.sessions.early_requests) {
+            let (arrival_time, session, request) = entry;
+            let Some(role) = self
+                .context
+                .sessions
+                .get_session_mut(session)
+                .map(|state| state.role)
+            else {
+                continue;
+            };
+            self.apply_requested_timelines(std::slice::from_ref(&request));
+            if self.has_visible_replica(role, request.timeline) {
+                self.handle_requests(now, session, vec![request]);
+            } else if now - arrival_time < EARLY_REQUEST_TIMEOUT {
+                (self.context.sessions.early_requests).push((arrival_time, session, request));
+            } else {
+                let (tag, refusal) = (request.body.get_tag(), Refusal::UnknownTimeline);
+                refuse_request(
+                    &mut self.context,
+                    BatchNumber::default(),
+                    session,
+                    request.timeline,
+                    Refused { tag, refusal },
+                );
+            }
+        }
+    }
+
+    /// Handles an event of the session that this node has opened with `peer`.
+    pub fn handle_link_event(&mut self, now: Instant, peer: NodeId, event: LinkEvent) {
+        self.context.now = now;
+        let is_opened = event == LinkEvent::Opened;
+        if !matches!(event, LinkEvent::Responses(_)) {
+            self.context.peers.set_connected(peer, is_opened);
+            self.context.peers.get_details_mut(peer).accepts_flushed = false;
+            let timelines: Vec<_> = (self.replicas.iter_unsettled())
+                .filter(|replica| replica.is_catching_up_with(peer))
+                .map(|replica| replica.spec.id)
+                .collect();
+            for timeline in timelines {
+                self.update_replica(timeline, |replica, context| {
+                    replica.handle_link_change(context, peer, is_opened)
+                });
+            }
+        }
+        let mut responses = Vec::new();
+        self.context
+            .writer
+            .route_link_event(now, peer, event, |response| responses.push(response));
+        if is_opened {
+            // A returning peer waits for the report that it is alive.
+            self.context.exclusion.expire_status();
+            self.has_new_peer_link = true;
+        }
+        if !responses.is_empty() {
+            self.context.peers.record_response(now, peer);
+        }
+        for response in responses {
+            match response {
+                Response::Generations(raised) => self.context.announce_generations(raised),
+                Response::PeerStatus(status) => self.context.handle_peer_status(peer, *status),
+                Response::Credit(_) => {}
+                Response::Heartbeat(heartbeat) => {
+                    let state = self.context.peers.get_details_mut(peer);
+                    state.record_process(now, heartbeat.incarnation, heartbeat.is_draining);
+                    state.accepts_flushed = heartbeat.accepts_flushed;
+                    state.is_previous_release = Some(!heartbeat.accepts_flushed);
+                    state.upload_limit = heartbeat.upload_limit;
+                    state.disk_budget_bytes = heartbeat.load.disk_budget_bytes;
+                }
+                Response::Reply { timeline, mut body } => {
+                    if let ReplyBody::Fetched(fetched) = &mut body {
+                        self.clear_outdated_claim(timeline, &mut fetched.state);
+                    }
+                    self.update_replica(timeline, |replica, context| match body {
+                        ReplyBody::Fetched(fetched) => {
+                            replica.handle_fetched(context, peer, *fetched)
+                        }
+                        ReplyBody::State(state) => {
+                            replica.handle_peer_state(context, peer, Some(state))
+                        }
+                        ReplyBody::Lease(reply) => replica.handle_lease_reply(context, peer, reply),
+                        ReplyBody::Refused(refused) => {
+                            replica.handle_peer_refusal(context, peer, &refused)
+                        }
+                        _ => {}
+                    })
+                }
+            }
+        }
+        while let Some((timeline, event)) = self.context.writer.poll_event() {
+            self.update_replica(timeline, |replica, context| {
+                replica.finish_tail_recovery(context, &event)
+            });
+        }
+    }
+
+    /// Repeats the requests of the pending elections after a link to a peer has opened.
+    pub(super) fn resume_elections(&mut self) {
+        if std::mem::take(&mut self.has_new_peer_link) {
+            self.replicas
+                .update_matching(Replica::has_election, |replica| {
+                    replica.maintain_election(&mut self.context)
+                });
+        }
+    }
+
+    /// Handles reports from the broker. They may be arbitrarily old.
+    pub fn handle_reports(&mut self, now: Instant, reports: &[Report]) {
+        self.context.now = now;
+        self.context.needs_catalog |= !self.route_reports(reports);
+    }
+
+    /// Returns false if a report must wait for a newer catalog.
+    pub(super) fn route_reports(&mut self, reports: &[Report]) -> bool {
+        let indexes = (self.replicas).find_indexes(reports.iter().map(|report| report.timeline));
+        let (context, mut is_complete) = (&mut self.context, true);
+        for (position, report) in reports.iter().enumerate() {
+            self.replicas.prefetch_ahead(&indexes, position);
+            self.replicas
+                .update_at(indexes[position], |replica| match report.role {
+                    NodeRole::LogNode if replica.spec.membership.contains(report.node) => {
+                        replica.learn_peer_progress(context, report.node, &report.progress)
+                    }
+                    NodeRole::LogNode => {}
+                    NodeRole::PageServer if replica.consumer_node == Some(report.node) => {
+                        replica.learn_consumer_progress(context, &report.progress)
+                    }
+                    // The broker does not repeat the last report of an idle timeline.
+                    NodeRole::PageServer => {
+                        self.deferred_reports
+                            .insert((report.timeline, report.node), *report);
+                        is_complete = false;
+                    }
+                });
+        }
+        is_complete
+    }
+
+    fn add_credit(&mut self, id: SessionId, byte_count: u64) {
+        let Some(session) = self.context.sessions.get_session_mut(id) else {
+            return;
+        };
+        match (byte_count, session.role) {
+            (_, SessionRole::Client { tenant }) => {
+                return self.context.admission.enable_credit(id, tenant);
+            }
+            (0, SessionRole::Consumer { node, tenant }) => {
+                let shards = self.applied_catalog.iter().flat_map(Catalog::iter_shards);
+                let specs = shards
+                    .filter(|shard| shard.owner == node)
+                    .map(|shard| ConsumerSpec::Shard(shard.id))
+                    .chain([ConsumerSpec::External(node)]);
+                let context = &mut self.context;
+                return context.admission.record_consumer_backlog(
+                    context.now,
+                    node,
+                    tenant,
+                    specs.collect(),
+                );
+            }
+            _ => {}
+        }
+        session.credit_bytes = session
+            .credit_bytes
+            .saturating_add(byte_count)
+            .min(STREAM_WINDOW_BYTES);
+        for timeline in std::mem::take(&mut session.waiting_streams) {
+            self.update_replica(timeline, |replica, context| {
+                replica.resume_stream(context, id)
+            });
+        }
+    }
+}
+
+/// Sends the refusal once `batch` is durable.
+fn refuse_request(
+    context: &mut Context,
+    batch: BatchNumber,
+    session: SessionId,
+    timeline: TimelineId,
+    refused: Refused,
+) {
+    context.refusal_counts.add_refusal(&refused.refusal);
+    // Waiting for the node's metadata orders this after a deleted replica's last replies.
+    let reply = ReplyBody::Refused(Box::new(refused));
+    context.emit_after(batch, Output::Reply(session, timeline, reply));
+}
+
+/// A tenant's session cannot distinguish another tenant's timeline from an unknown one.
+fn is_visible(replica: &Replica, role: SessionRole) -> bool {
+    match role {
+        SessionRole::Client { tenant } | SessionRole::Consumer { tenant, .. } => {
+            tenant.is_none_or(|tenant| tenant == replica.spec.tenant)
+        }
+        SessionRole::Peer { .. } => true,
+    }
+}
+
+fn authorize_request(
+    replica: &Replica,
+    context: &mut Context,
+    role: SessionRole,
+    body: &RequestBody,
+    is_permitted_consumer: impl Fn(NodeId) -> bool,
+) -> Result<(), Refusal> {
+    if !is_visible(replica, role) {
+        return Err(Refusal::UnknownTimeline);
+    }
+    let unassigned_node = match (role, body) {
+        // A seal is permanent, so it needs an administrator. A member of version 0.4.0 grants a
+        // tenant's vote, which cannot be withdrawn, so beside one a refusal would be false.
+        (SessionRole::Client { tenant: Some(_) }, _) if is_seal_request(body) => {
+            match context.has_previous_release(&replica.spec.membership) {
+                Some(true) => None,
+                Some(false) => return Err(Refusal::PermissionDenied),
+                None => {
+                    let cause = "a seal needs an administrator, unless a member that has not answered runs version 0.4.0";
+                    return Err(Refusal::Unavailable(cause.to_owned()));
+                }
+            }
+        }
+        // Any log node may coordinate the replacement of a dead one.
+        (SessionRole::Peer { .. }, RequestBody::GetState) => None,
+        (SessionRole::Peer { .. }, RequestBody::ReportLoss(_)) => None,
+        (SessionRole::Peer { node, .. }, _) if !replica.spec.membership.contains(node) => {
+            Some(node)
+        }
+        // A shard's previous owner ends its stream. The request affects only its own session.
+        (SessionRole::Consumer { .. }, RequestBody::Unsubscribe(_)) => None,
+        (SessionRole::Consumer { node, .. }, _)
+            if replica.consumer_node != Some(node) && !is_permitted_consumer(node) =>
+        {
+            Some(node)
+        }
+        _ => None,
+    };
+    if let Some(node) = unassigned_node {
+        context.needs_catalog = true;
+        return Err(Refusal::Unavailable(format!(
+            "its catalog does not assign the timeline to node {node}"
+        )));
+    }
+    Ok(())
+}
+
+/// Any page server may follow a shard. It could assign itself that shard anyway, and a check of the
+/// named follower would race with every shard move.
+fn is_follower_request(replica: &Replica, body: &RequestBody) -> bool {
+    match body {
+        RequestBody::Subscribe(subscribe) => replica.is_follower_epoch(subscribe.epoch),
+        RequestBody::Recover(_) => matches!(replica.spec.consumer, ConsumerSpec::Shard(_)),
+        _ => false,
+    }
+}
+
+fn is_seal_request(body: &RequestBody) -> bool {
+    let (candidacy, term) = match body {
+        RequestBody::Vote(vote) => (vote.candidacy, vote.term),
+        RequestBody::Elected(elected) => (elected.candidacy, elected.history.get_term()),
+        _ => return false,
+    };
+    candidacy == Candidacy::TailRecovery && term.is_sealed()
+}
+
+fn dispatch_request(
+    replica: &mut Replica,
+    context: &mut Context,
+    session: SessionId,
+    role: SessionRole,
+    body: RequestBody,
+) -> Result<(), Refusal> {
+    // A peer writes only as tail recovery, which appends nothing.
+    let may_write = |is_recovery: bool| match role {
+        SessionRole::Client { .. } => true,
+        SessionRole::Peer { .. } => is_recovery,
+        SessionRole::Consumer { .. } => false,
+    };
+    match (body, role) {
+        (RequestBody::Append(append), _) if may_write(append.data.is_empty()) => {
+            replica.handle_append(context, session, append)?
+        }
+        (RequestBody::Reserve(reserve), _) if may_write(false) => {
+            replica.handle_reserve(context, session, reserve)?
+        }
+        (RequestBody::Vote(vote), _) if may_write(vote.candidacy == Candidacy::TailRecovery) => {
+            replica.handle_vote(context, session, &vote)?
+        }
+        (RequestBody::Elected(elected), _)
+            if may_write(elected.candidacy == Candidacy::TailRecovery) =>
+        {
+            replica.handle_elected(context, session, &elected)?
+        }
+        (RequestBody::GetState, SessionRole::Peer { .. }) => {
+            replica.send_state(context, session, ReplyBody::State)
+        }
+        // A reader counts a state toward a quorum, as a writer counts a vote.
+        (RequestBody::GetState, _) => {
+            context.require_admission(&replica.spec.membership)?;
+            replica.send_state(context, session, ReplyBody::State)
+        }
+        (RequestBody::Read(read), _) => replica.handle_read(context, session, read)?,
+        (RequestBody::Subscribe(subscribe), SessionRole::Consumer { .. }) => {
+            replica.handle_subscribe(context, session, subscribe)?
+        }
+        (RequestBody::Unsubscribe(epoch), SessionRole::Consumer { .. }) => {
+            replica.handle_unsubscribe(context, session, epoch)
+        }
+        (RequestBody::Recover(term), SessionRole::Consumer { .. } | SessionRole::Peer { .. }) => {
+            replica.handle_recover(context, term)
+        }
+        (RequestBody::Fetch(fetch), SessionRole::Peer { node, .. }) => {
+            replica.acknowledge_offloaded_bytes(context, node, &fetch);
+            replica.handle_fetch(context, session, &fetch)
+        }
+        (RequestBody::Lease(request), SessionRole::Peer { node, .. }) => {
+            replica.handle_lease_request(context, session, node, request)
+        }
+        (RequestBody::Flushed(flushed), SessionRole::Peer { node, generation })
+            if node != context.node =>
+        {
+            replica.handle_peer_flushed(context, (node, generation), flushed)
+        }
+        (RequestBody::Forwarded(message), _) => {
+            replica.handle_forwarded(context, session, &message)
+        }
+        (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
+            replica.learn_uploaded(context, lsn)
+        }
+        (RequestBody::ResetWitness(end_lsn), SessionRole::Client { tenant: None }) => {
+            replica.reset_witness(context, end_lsn);
+            replica.send_state(context, session, ReplyBody::State)
+        }
+        (RequestBody::AcceptDamage, SessionRole::Client { tenant: None }) => {
+            replica.accept_damage(context);
+            replica.send_state(context, session, ReplyBody::State)
+        }
+        (RequestBody::ReportLoss(lsn), SessionRole::Peer { .. }) => {
+            replica.record_loss(context, lsn);
+            replica.send_state(context, session, ReplyBody::State)
+        }
+        _ => return Err(Refusal::PermissionDenied),
+    }
+    Ok(())
+}

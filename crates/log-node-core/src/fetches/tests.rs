@@ -1,0 +1,209 @@
+use std::collections::BTreeMap;
+
+use walbroker_catalog::testing::build_catalog;
+use walbroker_core::links::{LinkCommand, LinkEvent};
+use walbroker_core::progress::Incarnation;
+use walbroker_core::protocol::{
+    Fetch, Fetched, MAX_CHUNK_BYTES, ReplicaState, ReplyBody, RequestBody, Response,
+};
+use walbroker_core::{Generation, Instant, Lsn, Term, TermHistory};
+
+use super::*;
+use crate::{DiskUsage, DiskVerification, LogNode, NodeIdentity, Startup, TICK_INTERVAL};
+
+const NODE: NodeId = NodeId(0);
+const PEERS: [NodeId; 2] = [NodeId(1), NodeId(2)];
+/// The clock never advances, so only replies can admit fetches.
+const NOW: Instant = Instant::ZERO;
+const DISK_USAGE: DiskUsage = DiskUsage {
+    used_bytes: 0,
+    live_bytes: 0,
+    budget_bytes: 1 << 50,
+    compaction_debt: 0.0,
+};
+static CHUNK: [u8; MAX_CHUNK_BYTES] = [0; MAX_CHUNK_BYTES];
+
+/// A node whose empty replicas know that both peers have committed up to the same LSN.
+struct LaggingNode {
+    node: LogNode,
+    peer_state: ReplicaState,
+    unanswered: BTreeMap<NodeId, Vec<(TimelineId, Fetch)>>,
+}
+
+impl LaggingNode {
+    fn start(timeline_count: usize, lag_bytes: u64) -> Self {
+        let catalog = build_catalog(3, 3, 1, timeline_count as u128);
+        let startup = Startup {
+            identity: NodeIdentity {
+                cluster: catalog.get_cluster_id(),
+                node: NODE,
+                incarnation: Incarnation {
+                    generation: Generation(1),
+                    boot_count: 1,
+                },
+            },
+            stored: Default::default(),
+            verification: DiskVerification::Verified,
+            disk_usage: DISK_USAGE,
+        };
+        let mut node = LogNode::recover(NOW, Default::default(), startup, &catalog).unwrap();
+        let mut peer_state = ReplicaState {
+            history: TermHistory::default().start_term(Term(1), Lsn(0)),
+            ..ReplicaState::default()
+        };
+        let progress = &mut peer_state.progress;
+        (progress.term, progress.is_verified) = (Term(1), true);
+        (progress.flush_lsn, progress.commit_lsn) = (Lsn(lag_bytes), Lsn(lag_bytes));
+        for peer in PEERS {
+            node.handle_link_event(NOW, peer, LinkEvent::Opened);
+            let generations = Response::Generations(vec![(peer, Generation(1))]);
+            node.handle_link_event(NOW, peer, LinkEvent::Responses(vec![generations]));
+        }
+        node.replicas.update_all(|replica| {
+            replica.learn_peer_progress(&mut node.context, NodeId(1), progress);
+        });
+        let mut lagging = Self {
+            node,
+            peer_state,
+            unanswered: BTreeMap::new(),
+        };
+        lagging.run_sweeps();
+        lagging
+    }
+
+    fn run_sweeps(&mut self) {
+        for _ in 0..10 {
+            self.node.handle_tick(NOW, DISK_USAGE);
+        }
+        self.collect_fetches();
+    }
+
+    fn collect_fetches(&mut self) {
+        if self.node.poll_write_batch().is_some() {
+            self.node.handle_write_synced(NOW, DISK_USAGE);
+        }
+        while self.node.poll_action().is_some() {}
+        while let Some((peer, command)) = self.node.links_mut().poll_command() {
+            let LinkCommand::Send(requests) = command else {
+                continue;
+            };
+            for request in requests {
+                if let RequestBody::Fetch(fetch) = request.body {
+                    let fetches = self.unanswered.entry(peer).or_default();
+                    fetches.push((request.timeline, *fetch));
+                }
+            }
+        }
+    }
+
+    /// Returns the number of bytes that `peer` has sent.
+    fn answer_fetches(&mut self, peer: NodeId) -> u64 {
+        let (mut responses, mut total_bytes) = (Vec::new(), 0);
+        for (timeline, fetch) in self.unanswered.remove(&peer).unwrap_or_default() {
+            let lag_bytes = self.peer_state.progress.flush_lsn - fetch.end_lsn;
+            let byte_count = lag_bytes.min(fetch.max_bytes.into());
+            let body = ReplyBody::Fetched(Box::new(Fetched {
+                checksum: None,
+                state: self.peer_state.clone(),
+                lsn: fetch.end_lsn,
+                data: CHUNK[..byte_count as usize].into(),
+            }));
+            responses.push(Response::Reply { timeline, body });
+            total_bytes += byte_count;
+        }
+        (self.node).handle_link_event(NOW, peer, LinkEvent::Responses(responses));
+        self.collect_fetches();
+        total_bytes
+    }
+
+    fn count_unanswered(&self) -> [usize; 2] {
+        PEERS.map(|peer| self.unanswered.get(&peer).map_or(0, Vec::len))
+    }
+}
+
+#[test]
+fn slow_peer_does_not_delay_the_copy_from_the_other_one() {
+    let (timeline_count, lag_bytes) = (200, 8 << 20);
+    let mut lagging = LaggingNode::start(timeline_count, lag_bytes);
+    let [fast_count, slow_count] = lagging.count_unanswered();
+    assert!(fast_count.abs_diff(slow_count) <= 1);
+    let mut copied_bytes = 0;
+    while lagging.unanswered.contains_key(&PEERS[0]) {
+        copied_bytes += lagging.answer_fetches(PEERS[0]);
+    }
+    let [_, final_count] = lagging.count_unanswered();
+    assert!(final_count <= slow_count + 1, "{final_count} fetches wait");
+    assert_eq!(
+        copied_bytes / lag_bytes,
+        (timeline_count - final_count) as u64
+    );
+}
+
+#[test]
+fn quiet_replicas_catch_up_from_one_peer_at_a_time_as_fast_as_it_replies() {
+    let (timeline_count, lag_bytes) = (20 * MAX_DEFERRED_COUNT, 100);
+    let mut lagging = LaggingNode::start(timeline_count, lag_bytes);
+    assert_eq!(lagging.count_unanswered(), [MAX_DEFERRED_COUNT, 0]);
+    let mut copied_bytes = 0;
+    while let Some(&peer) = lagging.unanswered.keys().next() {
+        copied_bytes += lagging.answer_fetches(peer);
+        assert!(lagging.count_unanswered().iter().sum::<usize>() <= MAX_DEFERRED_COUNT);
+    }
+    assert_eq!(copied_bytes, timeline_count as u64 * lag_bytes);
+}
+
+#[test]
+fn deferred_fetches_become_urgent_when_a_peer_fails() {
+    let timeline_count = 3 * MAX_DEFERRED_COUNT;
+    let mut lagging = LaggingNode::start(timeline_count, 100);
+    (lagging.node).handle_link_event(NOW, PEERS[0], LinkEvent::Closed);
+    lagging.run_sweeps();
+    assert_eq!(lagging.count_unanswered()[1], timeline_count);
+}
+
+#[test]
+fn fetches_that_are_lost_with_a_session_are_repeated_without_a_timeout() {
+    let timeline_count = 20;
+    let mut lagging = LaggingNode::start(timeline_count, 1 << 20);
+    lagging.unanswered.remove(&PEERS[0]).unwrap();
+    for event in [LinkEvent::Closed, LinkEvent::Opened] {
+        (lagging.node).handle_link_event(NOW, PEERS[0], event);
+    }
+    lagging.collect_fetches();
+    assert_eq!(
+        lagging.count_unanswered().iter().sum::<usize>(),
+        timeline_count
+    );
+}
+
+#[test]
+fn all_takeovers_start_in_time_although_none_is_answered() {
+    let timeline_count = 1000;
+    let mut lagging = LaggingNode::start(timeline_count, 0);
+    while let Some(&peer) = lagging.unanswered.keys().next() {
+        lagging.answer_fetches(peer);
+    }
+    let [partner, absent] = PEERS;
+    (lagging.node).handle_link_event(NOW, absent, LinkEvent::Closed);
+    let exclusion = Response::Generations(vec![(absent, Generation(1).to_excluded())]);
+    (lagging.node).handle_link_event(NOW, partner, LinkEvent::Responses(vec![exclusion]));
+    lagging.run_sweeps();
+    assert_eq!(lagging.count_unanswered(), [0, 0]);
+    for tick in 1..=12 {
+        (lagging.node).handle_tick(NOW + TICK_INTERVAL * tick, DISK_USAGE);
+    }
+    lagging.collect_fetches();
+    assert_eq!(lagging.count_unanswered(), [timeline_count, 0]);
+}
+
+#[test]
+fn deferred_fetch_that_is_queued_again_waits_for_the_others() {
+    let mut queue = FetchQueue::new(NODE, 0);
+    for timeline in 0..3 {
+        queue.push_deferred(PEERS[0], timeline.into());
+    }
+    for expected in [0, 1, 2, 0].map(TimelineId::from) {
+        assert_eq!(queue.pop_deferred(), Some(expected));
+        queue.push_deferred(PEERS[0], expected);
+    }
+}

@@ -1,0 +1,371 @@
+//! Where the bytes of one replica are, and its writes to the node's disk.
+//!
+//! The state describes the log after all queued writes. Only `flush_lsn` describes the disk.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use walbroker_catalog::TimelineSpec;
+use walbroker_core::protocol::{Flushed, RangeChecksum};
+use walbroker_core::storage::WriteOperation;
+use walbroker_core::timeouts::CACHE_DURATION;
+use walbroker_core::{Lsn, SegmentSize, TimelineId};
+
+use super::context::Context;
+use super::disk_queue::{BatchNumber, Output};
+use super::log_versions::LogVersions;
+use super::metadata::TailExtent;
+use super::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
+use super::replica_table::ReplicaIndex;
+use super::{Action, Event, ReadPart, ReadPlan, SessionId};
+
+#[derive(Debug)]
+pub(super) struct Log {
+    timeline: TimelineId,
+    index: ReplicaIndex,
+    /// The first byte on the disk. Earlier bytes are in uploaded segments, or else in `extents`.
+    start_lsn: Lsn,
+    extents: Vec<TailExtent>,
+    /// Covers the last offloaded bytes, all in one segment, and ends at or above `start_lsn`.
+    offloaded_checksum: Option<Box<RangeChecksum>>,
+    flush_lsn: Lsn,
+    /// What `flush_lsn` becomes when the batches before `batch` are durable.
+    sealed_lsn: Lsn,
+    end_lsn: Lsn,
+    /// The version changes with the history, and whenever uncommitted bytes may have been replaced.
+    versions: LogVersions,
+    /// The newest batch that changes this replica.
+    batch: BatchNumber,
+    /// Where the last acknowledgement waits among the outputs of its batch.
+    acknowledgement_position: u32,
+    /// A replica that was never written exists only in the catalog.
+    is_stored: bool,
+    is_metadata_dirty: bool,
+    cache_cursor: CacheCursor,
+}
+
+impl Log {
+    /// Describes a log whose disk holds `stored_range`, or nothing yet.
+    pub(super) fn new(
+        context: &mut Context,
+        index: ReplicaIndex,
+        spec: &TimelineSpec,
+        stored_range: Option<Range<Lsn>>,
+        extents: Vec<TailExtent>,
+        offloaded_checksum: Option<RangeChecksum>,
+    ) -> Self {
+        for extent in &extents {
+            context.tails.add_extent(extent);
+        }
+        context.tails.record_extent_count(spec.id, extents.len());
+        let is_stored = stored_range.is_some();
+        let range = stored_range.unwrap_or(spec.start_lsn..spec.start_lsn);
+        Self {
+            timeline: spec.id,
+            index,
+            start_lsn: range.start,
+            extents,
+            // A damaged disk can hold fewer bytes than were committed.
+            offloaded_checksum: offloaded_checksum
+                .filter(|it| it.end_lsn <= range.end)
+                .map(Box::new),
+            flush_lsn: range.end,
+            sealed_lsn: range.end,
+            end_lsn: range.end,
+            versions: LogVersions::new(context.allocate_id()),
+            batch: BatchNumber::default(),
+            acknowledgement_position: 0,
+            is_stored,
+            is_metadata_dirty: false,
+            cache_cursor: CacheCursor::default(),
+        }
+    }
+
+    pub(super) fn get_start_lsn(&self) -> Lsn {
+        self.start_lsn
+    }
+
+    /// Returns the first byte that is in an extent or on the disk.
+    pub(super) fn get_retained_lsn(&self) -> Lsn {
+        (self.extents.first()).map_or(self.start_lsn, |extent| extent.range.start)
+    }
+
+    pub(super) fn get_flush_lsn(&self) -> Lsn {
+        self.flush_lsn
+    }
+
+    pub(super) fn get_last_batch(&self) -> BatchNumber {
+        self.batch
+    }
+
+    pub(super) fn get_version(&self) -> u64 {
+        self.versions.get_current()
+    }
+
+    /// Returns the prefix of `data`, which `version` had at `lsn`, that the log still has.
+    pub(super) fn select_unchanged_prefix(&self, version: u64, lsn: Lsn, data: &Bytes) -> Bytes {
+        let byte_count = self.versions.find_unchanged_lsn(version) - lsn;
+        data.slice(..byte_count.min(data.len() as u64) as usize)
+    }
+
+    pub(super) fn get_extents(&self) -> &[TailExtent] {
+        &self.extents
+    }
+
+    /// Returns a checksum after whose end the disk holds the rest of the log.
+    pub(super) fn get_offloaded_checksum(&self) -> Option<RangeChecksum> {
+        self.offloaded_checksum.as_deref().copied()
+    }
+
+    pub(super) fn is_stored(&self) -> bool {
+        self.is_stored
+    }
+
+    /// Returns whether the caller must add the replica's metadata to the open batch.
+    pub(super) fn take_metadata_change(&mut self) -> bool {
+        std::mem::take(&mut self.is_metadata_dirty)
+    }
+
+    /// Notes that every batch before the open one is durable. `end_lsn` is the acceptor's.
+    pub(super) fn finish_batch(&mut self, context: &Context, end_lsn: Lsn) {
+        debug_assert_eq!(self.end_lsn, end_lsn);
+        self.flush_lsn = match self.batch == context.disk.get_open_number() {
+            true => self.sealed_lsn,
+            false => self.end_lsn,
+        };
+    }
+
+    pub(super) fn save_metadata(&mut self, context: &mut Context) {
+        self.join_batch(context);
+        if !std::mem::replace(&mut self.is_metadata_dirty, true) {
+            context.disk.open_batch.metadata_replicas.push(self.index);
+        }
+    }
+
+    /// Returns whether everything that has changed this replica or the node's metadata is durable.
+    pub(super) fn is_durable(&self, context: &mut Context) -> bool {
+        let batch = self.batch.max(context.metadata_batch);
+        context.disk.find_waiting_outputs(batch).is_none()
+    }
+
+    /// Emits `output` once everything that has changed this replica so far is durable.
+    pub(super) fn emit_when_durable(&self, context: &mut Context, output: Output) {
+        context.emit_after(self.batch, output);
+    }
+
+    pub(super) fn record_when_durable(&self, context: &mut Context, event: Event) {
+        self.emit_when_durable(context, Output::Action(Action::RecordEvent(event)));
+    }
+
+    pub(super) fn acknowledge_when_durable(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        flushed: Flushed,
+    ) {
+        let position = &mut self.acknowledgement_position;
+        context.acknowledge_after(self.batch, position, (session, self.timeline), flushed);
+    }
+
+    /// Adds `data` at `lsn`, which is the log's end.
+    pub(super) fn append_data(&mut self, context: &mut Context, lsn: Lsn, data: Bytes) {
+        let (timeline, end_lsn) = (self.timeline, lsn + data.len() as u64);
+        context.disk.open_batch.byte_count += data.len() as u64 + ENTRY_OVERHEAD_BYTES;
+        (context.cache).push_chunk(context.now, &mut self.cache_cursor, lsn, data.clone());
+        // Otherwise a tick's appends would exceed the limit, and be freed in one pause.
+        context
+            .cache
+            .evict_entries(context.now, context.settings.cache_bytes, CACHE_DURATION);
+        self.queue_write(
+            context,
+            WriteOperation::Append {
+                timeline,
+                lsn,
+                data,
+            },
+        );
+        self.end_lsn = end_lsn;
+    }
+
+    /// Invalidates the uncommitted bytes of the reads in flight.
+    pub(super) fn change_version(&mut self, context: &mut Context) {
+        self.versions = LogVersions::new(context.allocate_id());
+    }
+
+    /// Notes a new history, which keeps the bytes that [`Self::discard_suffix`] does not drop.
+    pub(super) fn record_new_history(&mut self, context: &mut Context) {
+        self.versions.advance_version(context.allocate_id());
+    }
+
+    /// Invalidates the cached bytes, and the uncommitted ones of the reads in flight.
+    pub(super) fn invalidate_cache(&mut self, context: &mut Context) {
+        self.cache_cursor = CacheCursor::default();
+        self.change_version(context);
+    }
+
+    pub(super) fn discard_suffix(&mut self, context: &mut Context, lsn: Lsn) {
+        let timeline = self.timeline;
+        self.queue_write(context, WriteOperation::Truncate { timeline, lsn });
+        self.versions.record_truncation(context.allocate_id(), lsn);
+        (context.cache).discard_suffix(context.now, &mut self.cache_cursor, lsn);
+        self.invalidate_suffix(lsn);
+        if (self.offloaded_checksum.take_if(|it| it.end_lsn > lsn)).is_some() {
+            self.save_metadata(context);
+        }
+    }
+
+    pub(super) fn discard_prefix(&mut self, context: &mut Context, lsn: Lsn) {
+        let timeline = self.timeline;
+        self.queue_write(context, WriteOperation::Trim { timeline, lsn });
+        self.offloaded_checksum.take_if(|it| it.end_lsn < lsn);
+        self.start_lsn = lsn;
+        self.save_metadata(context);
+    }
+
+    /// Replaces the log by an empty one at `lsn`.
+    pub(super) fn discard_all(&mut self, context: &mut Context, lsn: Lsn) {
+        let timeline = self.timeline;
+        self.queue_write(context, WriteOperation::Reset { timeline, lsn });
+        self.release_extents(context, Lsn(u64::MAX));
+        self.invalidate_suffix(lsn);
+        self.invalidate_cache(context);
+        (self.start_lsn, self.offloaded_checksum) = (lsn, None);
+        self.save_metadata(context);
+    }
+
+    /// Removes the replica from the disk.
+    pub(super) fn delete_log(&mut self, context: &mut Context) {
+        let timeline = self.timeline;
+        if self.is_stored {
+            self.queue_write(context, WriteOperation::Delete { timeline });
+        }
+        self.release_extents(context, Lsn(u64::MAX));
+    }
+
+    /// Frees the first bytes on the disk, which a tail object now holds. `checksum` starts with them.
+    pub(super) fn add_extent(
+        &mut self,
+        context: &mut Context,
+        extent: TailExtent,
+        checksum: Option<RangeChecksum>,
+    ) {
+        let (timeline, lsn) = (self.timeline, extent.range.end);
+        if let Some(checksum) = checksum {
+            let previous = self.offloaded_checksum.take();
+            let combined = previous.and_then(|it| it.concatenate_range(checksum));
+            self.offloaded_checksum = Some(Box::new(combined.unwrap_or(checksum)));
+        }
+        context.tails.add_extent(&extent);
+        self.extents.push(extent);
+        (context.tails).record_extent_count(timeline, self.extents.len());
+        self.discard_prefix(context, lsn);
+        self.record_when_durable(context, Event::Offloaded { timeline, lsn });
+    }
+
+    /// Replaces the extents that make up the range of `copy`, unless they were released or merged
+    /// in the meantime.
+    pub(super) fn relocate_extent(&mut self, context: &mut Context, copy: TailExtent) {
+        let (timeline, lsn) = (self.timeline, copy.range.end);
+        let (Ok(first_index), Ok(last_index)) = (
+            (self.extents).binary_search_by_key(&copy.range.start, |extent| extent.range.start),
+            (self.extents).binary_search_by_key(&lsn, |extent| extent.range.end),
+        ) else {
+            return;
+        };
+        context.tails.add_extent(&copy);
+        self.save_metadata(context);
+        for original in self.extents.splice(first_index..=last_index, [copy]) {
+            context.release_extent(&original);
+        }
+        self.record_when_durable(context, Event::ExtentRelocated { timeline, lsn });
+    }
+
+    /// Drops the extents that end at or below `lsn`.
+    pub(super) fn release_extents(&mut self, context: &mut Context, lsn: Lsn) {
+        let count = (self.extents).partition_point(|extent| extent.range.end <= lsn);
+        if count > 0 {
+            self.save_metadata(context);
+            (self.extents.drain(..count)).for_each(|extent| context.release_extent(&extent));
+            self.extents.shrink_to_fit();
+        }
+    }
+
+    pub(super) fn is_cached(&self, context: &Context, lsn: Lsn) -> bool {
+        context.cache.contains_lsn(self.cache_cursor, lsn)
+    }
+
+    /// Returns a non-empty prefix of the non-empty `range`, if its first byte is in memory.
+    pub(super) fn read_cached(&self, context: &Context, range: Range<Lsn>) -> Option<Bytes> {
+        context.cache.read_prefix(self.cache_cursor, range)
+    }
+
+    /// Ends `range` where the appends since a restart begin, while all of those are in memory. Once
+    /// they are being evicted, a reader that stopped at the first cached byte would never pass it.
+    pub(super) fn exclude_cached_suffix(&self, context: &Context, range: Range<Lsn>) -> Range<Lsn> {
+        match context.cache.find_initial_lsn(self.cache_cursor) {
+            Some(lsn) if range.start < lsn => range.start..range.end.min(lsn),
+            _ => range,
+        }
+    }
+
+    /// Locates each byte of `range`, which ends at or below `flush_lsn`.
+    pub(super) fn plan_read(&self, segment_size: SegmentSize, range: Range<Lsn>) -> ReadPlan {
+        let (mut lsn, mut parts) = (range.start, Vec::new());
+        let segments_end_lsn = self.get_retained_lsn();
+        while lsn < range.end.min(segments_end_lsn) {
+            let segment = segment_size.get_range(segment_size.get_index(lsn));
+            let end_lsn = segment.end.min(range.end).min(segments_end_lsn);
+            parts.push(ReadPart::Segment(lsn..end_lsn));
+            lsn = end_lsn;
+        }
+        for extent in &self.extents {
+            let end_lsn = extent.range.end.min(range.end);
+            if extent.range.start <= lsn && lsn < end_lsn {
+                let get_offset = |lsn: Lsn| extent.offset + (lsn - extent.range.start);
+                parts.push(ReadPart::Tail(
+                    extent.tail,
+                    get_offset(lsn)..get_offset(end_lsn),
+                ));
+                lsn = end_lsn;
+            }
+        }
+        if lsn < range.end {
+            parts.push(ReadPart::Disk(lsn..range.end));
+        }
+        ReadPlan {
+            timeline: self.timeline,
+            segment_size,
+            range,
+            parts,
+            segments_end_lsn,
+        }
+    }
+
+    /// Adds the replica to the open batch, and creates it on the disk if necessary.
+    fn join_batch(&mut self, context: &mut Context) {
+        let (number, batch) = (context.disk.get_open_number(), &mut context.disk.open_batch);
+        if std::mem::replace(&mut self.batch, number) != number {
+            batch.replicas.push(self.index);
+            self.sealed_lsn = self.end_lsn;
+        }
+        if !std::mem::replace(&mut self.is_stored, true) {
+            let (timeline, lsn) = (self.timeline, self.start_lsn);
+            batch
+                .operations
+                .push(WriteOperation::Reset { timeline, lsn });
+            self.save_metadata(context);
+        }
+    }
+
+    fn queue_write(&mut self, context: &mut Context, operation: WriteOperation) {
+        self.join_batch(context);
+        context.disk.open_batch.operations.push(operation);
+    }
+
+    /// Stops reads at `lsn` until the bytes that replace the ones above it are durable.
+    fn invalidate_suffix(&mut self, lsn: Lsn) {
+        self.flush_lsn = self.flush_lsn.min(lsn);
+        self.sealed_lsn = self.sealed_lsn.min(lsn);
+        self.end_lsn = lsn;
+    }
+}

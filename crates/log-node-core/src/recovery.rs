@@ -1,0 +1,121 @@
+//! Starting a node from what its disk holds.
+
+use walbroker_catalog::Catalog;
+use walbroker_core::progress::Incarnation;
+use walbroker_core::rules::UnverifiedCause;
+use walbroker_core::storage::{DiskVerification, StoredState};
+use walbroker_core::{ClusterId, Instant, NodeId};
+
+use super::context::Context;
+use super::metadata::{NodeMetadata, decode_metadata};
+use super::offload::Offloader;
+use super::replica::Replica;
+use super::sweep::Sweep;
+use super::{DiskUsage, LogNode, LogNodeSettings, MetadataError};
+
+/// Who a log node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeIdentity {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+}
+
+/// What the driver has found at start-up.
+#[derive(Clone, Debug)]
+pub struct Startup {
+    pub identity: NodeIdentity,
+    pub stored: StoredState,
+    pub verification: DiskVerification,
+    pub disk_usage: DiskUsage,
+}
+
+impl LogNode {
+    /// Restores the node's replicas and brings them in line with `catalog`, which includes the
+    /// change that gave an unverified disk its generation.
+    pub fn recover(
+        now: Instant,
+        settings: LogNodeSettings,
+        startup: Startup,
+        catalog: &Catalog,
+    ) -> Result<Self, MetadataError> {
+        Self::restore_node(now, settings, startup, catalog, false)
+    }
+
+    pub(super) fn restore_node(
+        now: Instant,
+        settings: LogNodeSettings,
+        startup: Startup,
+        catalog: &Catalog,
+        is_store_recovered: bool,
+    ) -> Result<Self, MetadataError> {
+        let Startup {
+            identity,
+            stored,
+            verification,
+            disk_usage,
+        } = startup;
+        let Incarnation {
+            generation,
+            boot_count,
+        } = identity.incarnation;
+        let metadata = NodeMetadata::from_state(&stored)?;
+        // Tail recovery takes its writer ids from this sequence, so each process needs its own.
+        // The node id must be part of the input: as a seed, it can cancel a small change of the input.
+        let process_key = [identity.node.0.into(), generation.0, boot_count].map(u64::to_le_bytes);
+        let first_id = xxhash_rust::xxh3::xxh3_64(process_key.as_flattened());
+        let mut context = Context::new(settings, identity, now, disk_usage, first_id);
+        context.catalog_version = metadata.catalog_version;
+        // Any other disk may be a copy, which must not sign for its original.
+        if verification == DiskVerification::Verified {
+            context.restore_vote_keys(metadata.vote_keys);
+        }
+        let mut node = Self {
+            identity,
+            context,
+            replicas: Default::default(),
+            applied_catalog: None,
+            outdated: Default::default(),
+            catalog_batch_id: metadata.catalog_batch_id,
+            deferred_reports: Default::default(),
+            former_owners: Default::default(),
+            has_new_peer_link: false,
+            sweep: Sweep::default(),
+            offloader: Offloader::new(now, settings.transfer_bytes),
+        };
+        node.context.raise_generations(
+            metadata
+                .generations
+                .into_iter()
+                .chain([(identity.node, generation)]),
+        );
+        for stored in stored.timelines {
+            let metadata = decode_metadata(&stored.metadata)?;
+            let range = Some(stored.start_lsn..stored.end_lsn);
+            (node.replicas).insert_replica(|index| {
+                Replica::restore(&mut node.context, index, metadata, range)
+            });
+        }
+        node.outdated.is_store_recovered = is_store_recovered;
+        // A damaged disk may have lost replicas, which would then pass for new timelines.
+        if verification != DiskVerification::Damaged {
+            (node.context).restore_applied_exclusions(catalog, &metadata.applied_exclusions);
+        }
+        node.handle_catalog(now, catalog);
+        node.context.restore_admission(metadata.catalog_epoch);
+        // A node's first disk has no predecessor whose promises it could lack.
+        if verification != DiskVerification::Verified && generation.0 > 1 {
+            let cause = match verification {
+                DiskVerification::Rebooted => UnverifiedCause::Rebooted,
+                DiskVerification::Torn => UnverifiedCause::Torn,
+                _ => UnverifiedCause::DiskUnverified,
+            };
+            // An old disk can refer to objects that a later generation has deleted.
+            let tails = &mut node.context.tails;
+            tails.set_suspects(now, tails.list_objects());
+            node.update_all_replicas(|replica, context| replica.mark_unverified(context, cause));
+        }
+        node.initialize_statistics();
+        Ok(node)
+    }
+}

@@ -1,0 +1,304 @@
+//! Creation, recovery, membership change and deletion of a replica.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_core::progress::LeasePromise;
+use walbroker_core::protocol::{Alarm, Refusal};
+use walbroker_core::rules::{
+    Acceptor, Reconciliation, Takeover, UnverifiedCause, estimate_opened_term,
+};
+use walbroker_core::{LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
+
+use super::{CommitEvidence, CommitQuorum, Replica, SegmentComparisons, Witness};
+use crate::Action;
+use crate::context::Context;
+use crate::disk_queue::Output;
+use crate::log::Log;
+use crate::metadata::{ReplicaMetadata, encode_metadata};
+use crate::replica_table::ReplicaIndex;
+use crate::streams::Streams;
+use crate::uploader::Uploader;
+
+impl Replica {
+    /// Creates the replica of a timeline that the disk does not hold.
+    pub(crate) fn create(
+        context: &mut Context,
+        index: ReplicaIndex,
+        spec: &TimelineSpec,
+        unverified_cause: Option<UnverifiedCause>,
+    ) -> Self {
+        let metadata = ReplicaMetadata {
+            spec: *spec,
+            acceptor: Acceptor::new(spec.start_lsn),
+            lease: LeasePromise {
+                epoch: LeaseEpoch(1),
+                holder: Some(spec.first_uploader),
+            },
+            unverified_cause: None,
+            uploaded_lsn: spec.start_lsn,
+            page_durable_lsn: spec.start_lsn,
+            witnessed_lsn: spec.start_lsn,
+            stream_claim: 0,
+            extents: Vec::new(),
+            takeover: None,
+            confirmed_lsn: None,
+            evidence: None,
+            uncompared_lsn: None,
+            withheld_range: None,
+            opened_term: None,
+            offloaded_checksum: None,
+        };
+        let mut replica = Self::restore(context, index, metadata, None);
+        if spec.membership.replacement.is_some() {
+            replica.change_membership(context, spec.membership);
+        }
+        if let Some(cause) = unverified_cause {
+            replica.mark_unverified(context, cause);
+        }
+        replica.inherit_exclusion(context);
+        replica
+    }
+
+    /// Builds a replica whose disk holds the log bytes of `stored_range`.
+    pub(crate) fn restore(
+        context: &mut Context,
+        index: ReplicaIndex,
+        metadata: ReplicaMetadata,
+        stored_range: Option<Range<Lsn>>,
+    ) -> Self {
+        let ReplicaMetadata {
+            spec,
+            mut acceptor,
+            extents,
+            ..
+        } = metadata;
+        let log = Log::new(
+            context,
+            index,
+            &spec,
+            stored_range,
+            extents,
+            metadata.offloaded_checksum,
+        );
+        acceptor.end_lsn = log.get_flush_lsn();
+        // A damaged disk can hold fewer bytes than were committed.
+        acceptor.commit_lsn = acceptor
+            .commit_lsn
+            .clamp(log.get_start_lsn(), acceptor.end_lsn);
+        acceptor.confirmed_lsn = (metadata.confirmed_lsn.unwrap_or(acceptor.commit_lsn))
+            .clamp(log.get_start_lsn(), acceptor.commit_lsn);
+        acceptor.opened_term = (metadata.opened_term)
+            .unwrap_or_else(|| estimate_opened_term(acceptor.writer_promise, &acceptor.history));
+        context.replica_count += 1;
+        context.exclusion.count_shared_timeline(&spec.membership, 1);
+
+        let mut replica = Self {
+            spec,
+            consumer_node: None,
+            reconciliation: metadata
+                .unverified_cause
+                .map(|cause| Box::new(Reconciliation::new(cause, context.node, spec.membership))),
+            takeover: (metadata.takeover).map(|completed| Box::new(Takeover::new(Some(completed)))),
+            alarm: None,
+            comparisons: SegmentComparisons::new(spec.segment_size, &log),
+            withheld_range: metadata.withheld_range.map(Box::new),
+            detachment: None,
+            log,
+            page_durable_lsn: metadata.page_durable_lsn,
+            witnessed: Witness {
+                term: acceptor.history.get_term(),
+                lsn: metadata.witnessed_lsn,
+            },
+            evidence: (metadata.evidence).unwrap_or(CommitEvidence::new(metadata.witnessed_lsn)),
+            quorum: CommitQuorum::new(&acceptor, metadata.uncompared_lsn),
+            overdue: Witness::default(),
+            needs_review: true,
+            acceptor,
+            elected_session: None,
+            writer_session: None,
+            reserved_bytes: 0,
+            charged_gap_bytes: 0,
+            last_writer_time: context.now,
+            election: None,
+            early_answers: None,
+            peer_promised_term: Default::default(),
+            gap: None,
+            catch_up: None,
+            streams: Streams::new(context.now, metadata.stream_claim),
+            uploader: Uploader::new(context, metadata.uploaded_lsn, metadata.lease),
+        };
+        // The disk does not record which bytes an interrupted reconciliation has copied.
+        replica.quorum.copied_lsn = metadata.unverified_cause.map(|_| Lsn(0));
+        replica.connect_peers(context);
+        replica.register_timeline(context);
+        replica
+    }
+
+    fn register_timeline(&self, context: &mut Context) {
+        let action = Action::RegisterTimeline(self.spec.id, self.spec.tenant, self.spec.consumer);
+        self.log.emit_when_durable(context, Output::Action(action));
+    }
+
+    pub(super) fn encode_metadata(&self) -> Bytes {
+        encode_metadata(&ReplicaMetadata {
+            spec: self.spec,
+            acceptor: self.acceptor.clone(),
+            lease: self.uploader.get_promise(),
+            unverified_cause: self
+                .reconciliation
+                .as_ref()
+                .map(|reconciliation| reconciliation.cause),
+            uploaded_lsn: self.uploader.get_uploaded_lsn(),
+            page_durable_lsn: self.page_durable_lsn,
+            witnessed_lsn: self.witnessed.lsn,
+            stream_claim: self.streams.get_epoch().claim,
+            extents: self.log.get_extents().to_vec(),
+            takeover: self.get_completed_takeover(),
+            confirmed_lsn: Some(self.acceptor.confirmed_lsn),
+            evidence: Some(self.evidence),
+            uncompared_lsn: Some(self.quorum.matched_lsn),
+            withheld_range: self.get_withheld_range(),
+            opened_term: Some(self.acceptor.opened_term),
+            offloaded_checksum: self.log.get_offloaded_checksum(),
+        })
+    }
+
+    /// Stores the positions that a restart would otherwise have to learn again.
+    pub(crate) fn save_positions(&mut self, context: &mut Context) {
+        if self.log.is_stored() {
+            self.log.save_metadata(context);
+        }
+    }
+
+    /// Marks the replica unverified, because the disk may be old.
+    pub(crate) fn mark_unverified(&mut self, context: &mut Context, cause: UnverifiedCause) {
+        let cause = Reconciliation::select_boot_cause(self.reconciliation.as_deref(), cause);
+        self.start_reconciliation(context, cause);
+    }
+
+    pub(crate) fn change_membership(&mut self, context: &mut Context, membership: Membership) {
+        (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
+        context.exclusion.count_shared_timeline(&membership, 1);
+        self.spec.membership = membership;
+        self.detachment = None;
+        self.request_review();
+        self.log.save_metadata(context);
+        self.connect_peers(context);
+        self.detach_writer(context);
+        self.uploader.cancel_lease_round();
+        let is_joining = membership
+            .replacement
+            .is_some_and(|replacement| replacement.joining == context.node);
+        let cause = self
+            .reconciliation
+            .as_ref()
+            .map(|reconciliation| reconciliation.cause);
+        if let Some(cause) = cause.or(is_joining.then_some(UnverifiedCause::Joining)) {
+            self.start_reconciliation(context, cause);
+            if let Some(catch_up) = &mut self.catch_up
+                && is_joining
+                && cause == UnverifiedCause::Joining
+            {
+                catch_up.reset_peer_grants(Some(context.now));
+            }
+        }
+    }
+
+    /// Ends the previous consumer's stream as a higher claim would. Its later requests are unauthorized.
+    pub(crate) fn change_consumer(
+        &mut self,
+        context: &mut Context,
+        consumer: ConsumerSpec,
+        node: Option<NodeId>,
+    ) {
+        (self.spec.consumer, self.consumer_node) = (consumer, node);
+        let claim = self.streams.get_epoch().claim.saturating_add(1);
+        let refusal = Refusal::StaleEpoch(StreamEpoch { claim, counter: 0 });
+        self.streams.end_streams(context, self.spec.id, &refusal);
+        // Until now, the previous consumer could raise the claim above that of the new one.
+        self.streams = Streams::new(context.now, 0);
+        self.save_positions(context);
+        context.save_metadata();
+        self.register_timeline(context);
+        self.request_review();
+        self.trim_log(context);
+    }
+
+    /// Releases everything that the replica holds.
+    pub(crate) fn delete_replica(mut self, context: &mut Context) {
+        let timeline = self.spec.id;
+        self.log.delete_log(context);
+        (self.streams).end_streams(context, timeline, &Refusal::UnknownTimeline);
+        self.detach_writer(context);
+        self.take_election(context);
+        context.replica_count -= 1;
+        (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
+        self.stop_catch_up(context);
+
+        self.log.emit_when_durable(
+            context,
+            Output::Action(Action::UnregisterTimeline(timeline)),
+        );
+    }
+
+    /// Forgets that anything above `end_lsn` and this replica's own commits was witnessed, and
+    /// lets a rebuild continue with either of two contents.
+    pub(crate) fn reset_witness(&mut self, context: &mut Context, end_lsn: Lsn) {
+        self.witnessed.lsn = (self.witnessed.lsn).min(end_lsn.max(self.acceptor.commit_lsn));
+        self.overdue.lsn = self.overdue.lsn.min(self.witnessed.lsn);
+        self.evidence.discard_above(end_lsn);
+        // The replica may now follow a log that has replaced its confirmed bytes.
+        self.acceptor.confirmed_lsn = self.log.get_start_lsn();
+        self.detach_writer(context);
+        self.clear_alarm(Alarm::LogLost);
+        self.log.save_metadata(context);
+        self.restart_reconciliation(context);
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.is_divergence_accepted = true;
+        }
+    }
+
+    /// Treats a damaged disk as intact, if it waits for a member whose disk is declared lost.
+    pub(crate) fn accept_damage(&mut self, context: &mut Context) {
+        let mut peers = self.spec.membership.iter_peers(context.node);
+        if (self.reconciliation.as_ref()).is_some_and(|it| {
+            matches!(
+                it.cause,
+                UnverifiedCause::DiskUnverified | UnverifiedCause::Torn
+            )
+        }) && peers.any(|peer| context.is_peer_lost(peer))
+        {
+            self.start_reconciliation(context, UnverifiedCause::Rebooted);
+        }
+    }
+
+    /// Discards the peers' answers, which is as safe as a restart of the process.
+    pub(super) fn restart_reconciliation(&mut self, context: &mut Context) {
+        if let Some(reconciliation) = &self.reconciliation {
+            self.start_reconciliation(context, reconciliation.cause);
+        }
+    }
+
+    fn start_reconciliation(&mut self, context: &mut Context, cause: UnverifiedCause) {
+        self.reconciliation = Some(Box::new(Reconciliation::new(
+            cause,
+            context.node,
+            self.spec.membership,
+        )));
+        self.log.save_metadata(context);
+        (self.streams).end_streams(context, self.spec.id, &Refusal::Unverified);
+        self.request_catch_up(context);
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.reset_peer_grants(None);
+        }
+    }
+
+    fn connect_peers(&self, context: &mut Context) {
+        for peer in self.spec.membership.iter_nodes() {
+            context.writer.links_mut().connect_node(peer);
+            context.peers.track_peer(context.now, peer);
+        }
+    }
+}

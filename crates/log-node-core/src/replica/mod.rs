@@ -1,0 +1,301 @@
+//! One timeline on one log node: its consensus state, and what connects that to its [`Log`],
+//! [`CatchUp`], [`Streams`] and [`Uploader`].
+
+mod catch_up;
+mod checksums;
+mod commit_evidence;
+mod commit_quorum;
+mod comparison;
+mod confirmation;
+mod detachment;
+mod disk_budget;
+mod empty_log;
+mod failed_openings;
+mod forwarding;
+mod inspection;
+mod lifecycle;
+mod limits;
+mod progress;
+mod reads;
+mod reload;
+mod replication;
+mod retention;
+mod signed_votes;
+mod silent_writer;
+mod streaming;
+mod tail_recovery;
+mod takeover;
+mod upload;
+mod withheld_range;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use walbroker_catalog::TimelineSpec;
+use walbroker_core::protocol::{Alarm, Refusal};
+use walbroker_core::rules::{Acceptor, Reconciliation, Takeover};
+use walbroker_core::storage::WriteOperation;
+use walbroker_core::{Instant, Lsn, NodeId, Term};
+
+pub(super) use self::commit_evidence::CommitEvidence;
+use self::commit_quorum::CommitQuorum;
+use self::comparison::SegmentComparisons;
+pub(super) use self::comparison::{ActiveComparison, MAX_COMPARISON_COUNT};
+use self::confirmation::{EarlyAnswers, PendingElection};
+pub(super) use self::detachment::{ActiveDetachment, MAX_DETACHMENT_BYTES, MAX_DETACHMENT_COUNT};
+pub(super) use self::empty_log::MAX_STORE_CHECK_COUNT;
+pub(super) use self::reads::refuse_read;
+use self::replication::Gap;
+use super::catch_up::CatchUp;
+use super::context::Context;
+use super::disk_queue::BatchNumber;
+use super::log::Log;
+use super::streams::Streams;
+use super::uploader::Uploader;
+use super::{Event, SessionId};
+
+/// An elected term and a committed LSN that some node has held.
+#[derive(Clone, Copy, Debug, Default)]
+struct Witness {
+    term: Term,
+    lsn: Lsn,
+}
+
+/// The fields describe the state after all queued writes.
+#[derive(Debug)]
+pub(super) struct Replica {
+    pub(super) spec: TimelineSpec,
+    pub(super) consumer_node: Option<NodeId>,
+    acceptor: Acceptor,
+    /// Present while the replica is unverified.
+    reconciliation: Option<Box<Reconciliation>>,
+    /// Present once a member has been excluded.
+    takeover: Option<Box<Takeover>>,
+    alarm: Option<Alarm>,
+
+    log: Log,
+    page_durable_lsn: Lsn,
+    witnessed: Witness,
+    evidence: CommitEvidence,
+    quorum: CommitQuorum,
+    /// The part of `witnessed` that should have arrived from the writer by now.
+    overdue: Witness,
+    /// Something outside the replica has changed that may make a takeover due.
+    needs_review: bool,
+
+    /// The last session on which the current term's winner has announced it. No other may append.
+    elected_session: Option<SessionId>,
+    /// The session that receives acknowledgements.
+    writer_session: Option<SessionId>,
+    last_writer_time: Instant,
+    /// The bytes that the writer may append without a check of its limits.
+    reserved_bytes: u64,
+    /// What the tenant's rate limit has charged for `gap`, and the writer has not filled since.
+    charged_gap_bytes: u64,
+    election: Option<Box<PendingElection>>,
+    early_answers: Option<Box<EarlyAnswers>>,
+    /// The highest term that a peer is known to have promised.
+    peer_promised_term: Term,
+    gap: Option<Box<Gap>>,
+    catch_up: Option<Box<CatchUp>>,
+
+    streams: Streams,
+
+    uploader: Uploader,
+    comparisons: SegmentComparisons,
+    withheld_range: Option<Box<Range<Lsn>>>,
+    detachment: Option<Box<detachment::Detachment>>,
+}
+
+impl Replica {
+    /// Returns the metadata write of the batch that is being sealed, if it needs one.
+    pub(super) fn seal_batch(&mut self) -> Option<WriteOperation> {
+        self.log
+            .take_metadata_change()
+            .then(|| WriteOperation::SetMetadata {
+                timeline: self.spec.id,
+                metadata: self.encode_metadata(),
+            })
+    }
+
+    /// Returns the newest batch that changes this replica.
+    pub(super) fn get_last_batch(&self) -> BatchNumber {
+        self.log.get_last_batch()
+    }
+
+    pub(super) fn handle_synced(&mut self, context: &mut Context) {
+        self.log.finish_batch(context, self.acceptor.end_lsn);
+        self.record_own_acknowledgement(context);
+        self.serve_committed(context);
+    }
+
+    /// Runs the timeouts and retries of the replica.
+    pub(super) fn run_maintenance(&mut self, context: &mut Context) {
+        self.needs_review = false;
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.expire_tail_recovery(context);
+        }
+        self.maintain_election(context);
+        self.maintain_catch_up(context);
+        self.overdue = self.witnessed;
+        self.serve_committed(context);
+        self.request_forwarded_acknowledgements(context);
+        self.request_forwarded_progress(context);
+        self.trim_log(context);
+        self.save_confirmed_segments(context);
+    }
+
+    /// Returns whether [`Self::handle_short_timeout`] has become due within the last `tick_gap`.
+    pub(super) fn has_short_timeout(&self, context: &Context, tick_gap: Duration) -> bool {
+        match &self.election {
+            Some(pending) => pending.has_last_answer_expired(context.now, tick_gap),
+            None => self.is_probe_due(context, tick_gap),
+        }
+    }
+
+    pub(super) fn handle_short_timeout(&mut self, context: &mut Context) {
+        match self.election {
+            Some(_) => self.review_election(context),
+            None => self.probe_peers(context),
+        }
+    }
+
+    pub(super) fn request_review(&mut self) {
+        self.needs_review = true;
+    }
+
+    /// Returns whether [`Self::run_maintenance`] has nothing to do until the replica next changes.
+    pub(super) fn is_settled(&self) -> bool {
+        let commit_lsn = self.acceptor.commit_lsn;
+        let has_task = self.needs_review
+            || self.reconciliation.is_some()
+            || self.alarm.is_some()
+            || self.election.is_some()
+            || self.early_answers.is_some()
+            || self.gap.is_some()
+            || self.has_incomplete_seal()
+            || self.catch_up.is_some()
+            || self.has_unmatched_segment()
+            || self.uploader.has_backlog();
+        !has_task
+            && !self.acceptor.has_uncommitted_tail()
+            && self.witnessed.lsn <= commit_lsn
+            && self.witnessed.term <= self.acceptor.history.get_term()
+            && self.spec.segment_size.round_down(commit_lsn) <= self.uploader.get_uploaded_lsn()
+            && self.get_trimmable_lsn() <= self.log.get_start_lsn()
+            && !self.streams.is_behind(commit_lsn)
+    }
+
+    fn is_verified(&self) -> bool {
+        self.reconciliation.is_none()
+    }
+
+    fn require_verified(&self) -> Result<(), Refusal> {
+        if self.is_verified() {
+            Ok(())
+        } else {
+            Err(Refusal::Unverified)
+        }
+    }
+
+    /// Returns the end of the committed bytes that can be read back.
+    fn get_readable_lsn(&self) -> Lsn {
+        self.acceptor.commit_lsn.min(self.log.get_flush_lsn())
+    }
+
+    fn serve_committed(&mut self, context: &mut Context) {
+        self.review_commit(context);
+        self.save_compared_segments(context);
+        self.advance_streams(context);
+        self.maintain_upload(context);
+    }
+
+    /// Applies `update` to the acceptor, and queues the truncation and metadata that it implies.
+    fn update_acceptor<T>(
+        &mut self,
+        context: &mut Context,
+        update: impl FnOnce(&mut Acceptor) -> T,
+    ) -> T {
+        let Acceptor {
+            promise,
+            writer_promise,
+            opened_term,
+            commit_lsn,
+            end_lsn,
+            ..
+        } = self.acceptor;
+        let term = self.acceptor.history.get_term();
+        let result = update(&mut self.acceptor);
+        let has_new_history = self.acceptor.history.get_term() != term;
+        if has_new_history
+            || opened_term != self.acceptor.opened_term
+            || (promise, writer_promise) != (self.acceptor.promise, self.acceptor.writer_promise)
+        {
+            self.log.save_metadata(context);
+        }
+        if has_new_history {
+            self.log.record_new_history(context);
+            self.detach_writer(context);
+            self.elected_session = None;
+        }
+        if self.acceptor.end_lsn < end_lsn {
+            self.log.discard_suffix(context, self.acceptor.end_lsn);
+            self.quorum.discard_suffix(self.acceptor.end_lsn);
+            if self.acceptor.end_lsn < commit_lsn {
+                self.restart_comparisons(context);
+            }
+        }
+        if self.acceptor.history.get_term() > term {
+            self.discard_refuted_claims(context);
+        }
+        result
+    }
+
+    /// Appends the part of `data` that the log lacks. `data` starts at `lsn`, which is at most the
+    /// log's end, and belongs to the log of the current history, so the overlap is identical.
+    fn extend_log(
+        &mut self,
+        context: &mut Context,
+        lsn: Lsn,
+        mut data: Bytes,
+    ) -> Result<(), Refusal> {
+        let end_lsn = self.acceptor.end_lsn;
+        assert!(
+            lsn <= end_lsn,
+            "an append at {lsn} leaves a gap after {end_lsn}"
+        );
+        let Some(data_end_lsn) = lsn.0.checked_add(data.len() as u64).map(Lsn) else {
+            let cause = format!("the bytes at LSN {lsn} end beyond 64 bits");
+            return Err(Refusal::Malformed(cause));
+        };
+        let byte_count = data_end_lsn - end_lsn;
+        if byte_count == 0 {
+            return Ok(());
+        }
+        self.require_retention(context, byte_count)?;
+        bytes::Buf::advance(&mut data, (end_lsn - lsn) as usize);
+        self.append_bytes(context, data);
+        Ok(())
+    }
+
+    fn append_bytes(&mut self, context: &mut Context, data: Bytes) {
+        let lsn = self.acceptor.end_lsn;
+        self.acceptor.end_lsn = lsn + data.len() as u64;
+        self.quorum.checksum.add_bytes(&data);
+        self.log.append_data(context, lsn, data);
+    }
+
+    fn raise_alarm(&mut self, context: &mut Context, alarm: Alarm) {
+        if self.alarm.replace(alarm) != Some(alarm) {
+            context.record_event(Event::AlarmRaised {
+                timeline: self.spec.id,
+                alarm,
+            });
+        }
+    }
+
+    fn clear_alarm(&mut self, alarm: Alarm) {
+        self.alarm.take_if(|active| *active == alarm);
+    }
+}

@@ -1,0 +1,130 @@
+//! What a replica reports, and what it learns from the reports of others.
+
+use walbroker_catalog::ConsumerSpec;
+use walbroker_core::progress::Progress;
+use walbroker_core::protocol::{ReplicaState, ReplyBody};
+use walbroker_core::{Instant, Lsn, NodeId, Term};
+
+use super::Replica;
+use crate::context::Context;
+use crate::disk_queue::Output;
+use crate::{Action, NodeStatistics, SessionId};
+
+impl Replica {
+    pub(crate) fn publish_progress(&self, context: &mut Context) {
+        let action = Action::PublishProgress(self.spec.id, self.build_progress());
+        self.log.emit_when_durable(context, Output::Action(action));
+    }
+
+    /// Replies with the current state once it is durable.
+    pub(crate) fn send_state(
+        &self,
+        context: &mut Context,
+        session: SessionId,
+        build_reply: impl FnOnce(Box<ReplicaState>) -> ReplyBody,
+    ) {
+        let state = self.build_state(context);
+        self.log.emit_when_durable(
+            context,
+            Output::Reply(session, self.spec.id, build_reply(Box::new(state))),
+        );
+    }
+
+    pub(super) fn build_state(&self, context: &Context) -> ReplicaState {
+        ReplicaState {
+            progress: self.build_progress(),
+            membership_version: self.spec.membership.version,
+            history: self.acceptor.history.clone(),
+            promise: self.acceptor.promise,
+            writer_promise: self.acceptor.writer_promise,
+            opened_term: Some(self.acceptor.opened_term),
+            witnessed_lsn: self.witnessed.lsn,
+            stream_epoch: self.streams.get_epoch(),
+            external_consumer: match self.spec.consumer {
+                ConsumerSpec::External(node) => Some(node),
+                ConsumerSpec::Shard(_) => None,
+            },
+            catalog_version: matches!(self.spec.consumer, ConsumerSpec::External(_))
+                .then_some(context.catalog_version.0),
+            is_streaming: self.streams.is_leased(),
+            is_writer_active: self.get_writer_absence(context).is_none(),
+            signed_vote: Default::default(),
+            alarm: self.alarm,
+            exclusion: context.find_exclusion(&self.spec.membership),
+            takeover: self.get_extended_takeover(context),
+            grant_remaining_millis: self
+                .uploader
+                .get_grant_millis(context.now)
+                .filter(|_| self.is_verified()),
+        }
+    }
+
+    /// Merges a peer's progress. Every merge is by maximum, so its age does not matter.
+    pub(crate) fn learn_peer_progress(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        progress: &Progress,
+    ) {
+        // A replica that reaches no peer must still trim, or it would fill its node's disk.
+        if progress.term == self.acceptor.history.get_term() && !self.has_diverged_peer() {
+            self.accept_trimmed_content(context, progress.start_lsn);
+        }
+        self.learn_reported_commit(context, peer, progress);
+        self.update_uploader(|uploader, view| uploader.learn_lease(context, view, progress.lease));
+        self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
+        self.learn_uploaded(context, progress.uploaded_lsn);
+        self.save_confirmed_segments(context);
+        self.serve_committed(context);
+    }
+
+    pub(crate) fn learn_consumer_progress(&mut self, context: &mut Context, progress: &Progress) {
+        self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
+        (context.observations).record_consumer_report(context.now, self.spec.id);
+        // An external consumer may have obtained its data elsewhere, such as from a base backup.
+        if matches!(self.spec.consumer, ConsumerSpec::Shard(_)) {
+            let applied_lsn = progress.commit_lsn.max(progress.page_durable_lsn);
+            self.witnessed.lsn = self.witnessed.lsn.max(applied_lsn);
+            self.evidence.record_proof(applied_lsn);
+        }
+        self.trim_log(context);
+    }
+
+    pub(crate) fn add_statistics(&self, now: Instant, statistics: &mut NodeStatistics) {
+        statistics.load.unverified_count += u32::from(!self.is_verified());
+        statistics.load.alarm_count += u32::from(self.alarm.is_some());
+        statistics.lagging_count += u32::from(
+            self.is_verified()
+                && self.catch_up.is_some()
+                && self.acceptor.end_lsn < self.get_claimed_commit_lsn(),
+        );
+
+        statistics.uncommitted_bytes += self.acceptor.end_lsn - self.acceptor.commit_lsn;
+        statistics.max_upload_wait = statistics
+            .max_upload_wait
+            .max(self.uploader.get_upload_wait(now));
+    }
+
+    /// Learns that `term` was elected, and that `commit_lsn` was committed in it or earlier.
+    pub(super) fn learn_commit(&mut self, term: Term, commit_lsn: Lsn) {
+        self.witnessed.term = self.witnessed.term.max(term);
+        self.witnessed.lsn = self.witnessed.lsn.max(commit_lsn);
+        // The bytes of a lower term may differ from the committed ones.
+        if term <= self.acceptor.history.get_term() {
+            self.raise_proven_lsn(self.acceptor.history.limit_commit(term, commit_lsn));
+        }
+    }
+
+    pub(crate) fn build_progress(&self) -> Progress {
+        Progress {
+            flush_lsn: self.acceptor.end_lsn,
+            commit_lsn: self.acceptor.commit_lsn,
+            uploaded_lsn: self.uploader.get_uploaded_lsn(),
+            page_durable_lsn: self.page_durable_lsn,
+            start_lsn: self.get_trimmed_lsn(),
+            term: self.acceptor.history.get_term(),
+            lease: self.uploader.get_promise(),
+            is_verified: self.is_verified(),
+        }
+    }
+}

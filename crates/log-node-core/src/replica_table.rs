@@ -1,0 +1,222 @@
+//! The node's replicas, and which of them need periodic work.
+//!
+//! Every change passes through [`ReplicaTable::update_at`], which keeps the sets and the total
+//! exact. So the periodic work never visits an idle replica.
+
+use std::ops::Range;
+
+use fixedbitset::FixedBitSet;
+use rustc_hash::FxHashMap;
+use walbroker_core::TimelineId;
+use walbroker_core::prefetch::prefetch_object;
+
+use super::replica::Replica;
+
+/// How many replicas are loading while one is handled.
+const PREFETCH_DISTANCE: usize = 6;
+
+/// The position of a replica in its table. A new replica may reuse the index of a deleted one, so
+/// queued indexes serve only for work that is harmless on any replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ReplicaIndex(u32);
+
+impl ReplicaIndex {
+    /// Names no replica.
+    const NONE: Self = Self(u32::MAX);
+}
+
+/// One of `count` equal parts of the table.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Slice {
+    pub(super) number: usize,
+    pub(super) count: usize,
+}
+
+impl Slice {
+    /// Returns the part whose turn it is at `step` of an endless rotation.
+    pub(super) fn new(step: usize, count: usize) -> Self {
+        Self {
+            number: step % count,
+            count,
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ReplicaTable {
+    indexes: FxHashMap<TimelineId, ReplicaIndex>,
+    /// It gives a replica's address without reading its memory, and a deletion frees that memory.
+    replicas: Vec<Option<Box<Replica>>>,
+    vacant_positions: Vec<usize>,
+    /// The replicas that have a timeout or a retry to run.
+    unsettled: FixedBitSet,
+    /// The replicas whose progress has changed since their last report.
+    unreported: FixedBitSet,
+    retained_bytes: u64,
+}
+
+impl ReplicaTable {
+    pub(super) fn get_count(&self) -> usize {
+        self.indexes.len()
+    }
+
+    /// Returns the log bytes of all replicas on the disk.
+    pub(super) fn get_retained_bytes(&self) -> u64 {
+        self.retained_bytes
+    }
+
+    /// Looks up a whole batch at once, so that the cache misses of the lookups overlap.
+    pub(super) fn find_indexes(
+        &self,
+        timelines: impl Iterator<Item = TimelineId>,
+    ) -> Vec<ReplicaIndex> {
+        timelines
+            .map(|timeline| self.find_index(timeline))
+            .collect()
+    }
+
+    fn find_index(&self, timeline: TimelineId) -> ReplicaIndex {
+        (self.indexes.get(&timeline).copied()).unwrap_or(ReplicaIndex::NONE)
+    }
+
+    pub(super) fn get_replica(&self, timeline: TimelineId) -> Option<&Replica> {
+        self.replicas
+            .get(self.find_index(timeline).0 as usize)?
+            .as_deref()
+    }
+
+    pub(super) fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter().filter_map(Option::as_deref)
+    }
+
+    pub(super) fn iter_unsettled(&self) -> impl Iterator<Item = &Replica> {
+        (self.unsettled.ones()).filter_map(|position| self.replicas[position].as_deref())
+    }
+
+    /// Returns whether every replica that is marked as settled satisfies `predicate`.
+    pub(super) fn check_settled(&self, predicate: impl Fn(&Replica) -> bool) -> bool {
+        (self.unsettled.zeroes())
+            .all(|position| self.replicas[position].as_deref().is_none_or(&predicate))
+    }
+
+    pub(super) fn insert_replica(&mut self, create: impl FnOnce(ReplicaIndex) -> Replica) {
+        let position = self.vacant_positions.pop().unwrap_or_else(|| {
+            self.replicas.push(None);
+            self.replicas.len() - 1
+        });
+        let index = ReplicaIndex(position as u32);
+        let replica = create(index);
+        self.retained_bytes += replica.get_retained_bytes();
+        self.indexes.insert(replica.spec.id, index);
+        self.replicas[position] = Some(Box::new(replica));
+        self.unsettled.grow_and_insert(position);
+        self.unreported.grow_and_insert(position);
+    }
+
+    pub(super) fn remove_replica(&mut self, timeline: TimelineId) -> Option<Replica> {
+        let position = self.indexes.remove(&timeline)?.0 as usize;
+        let replica = self.replicas[position].take()?;
+        if self.indexes.capacity() > 8 * self.indexes.len() {
+            self.indexes.shrink_to_fit();
+        }
+        self.vacant_positions.push(position);
+        self.retained_bytes -= replica.get_retained_bytes();
+        self.unsettled.remove(position);
+        self.unreported.remove(position);
+        Some(*replica)
+    }
+
+    /// Returns `None` if `index` names no replica.
+    #[inline]
+    pub(super) fn update_at<T>(
+        &mut self,
+        index: ReplicaIndex,
+        update: impl FnOnce(&mut Replica) -> T,
+    ) -> Option<T> {
+        let position = index.0 as usize;
+        let replica = self.replicas.get_mut(position)?.as_mut()?;
+        let reported = (!self.unreported.contains(position)).then(|| replica.build_progress());
+        self.retained_bytes -= replica.get_retained_bytes();
+        let result = update(replica);
+        self.retained_bytes += replica.get_retained_bytes();
+        self.unsettled.set(position, !replica.is_settled());
+        if reported.is_some_and(|progress| progress != replica.build_progress()) {
+            self.unreported.insert(position);
+        }
+        Some(result)
+    }
+
+    pub(super) fn update_replica<T>(
+        &mut self,
+        timeline: TimelineId,
+        update: impl FnOnce(&mut Replica) -> T,
+    ) -> Option<T> {
+        self.update_at(self.find_index(timeline), update)
+    }
+
+    pub(super) fn update_each(
+        &mut self,
+        indexes: &[ReplicaIndex],
+        mut update: impl FnMut(&mut Replica),
+    ) {
+        for (position, &index) in indexes.iter().enumerate() {
+            self.prefetch_ahead(indexes, position);
+            self.update_at(index, &mut update);
+        }
+    }
+
+    pub(super) fn update_all(&mut self, mut update: impl FnMut(&mut Replica)) {
+        for position in 0..self.replicas.len() {
+            self.update_at(ReplicaIndex(position as u32), &mut update);
+        }
+    }
+
+    /// Updates the replicas that satisfy `predicate`. The others cost far less than an update.
+    pub(super) fn update_matching(
+        &mut self,
+        predicate: impl Fn(&Replica) -> bool,
+        update: impl FnMut(&mut Replica),
+    ) {
+        let entries = (0..).map(ReplicaIndex).zip(&self.replicas);
+        let matches = entries.filter(|(_, replica)| replica.as_deref().is_some_and(&predicate));
+        self.update_each(&Vec::from_iter(matches.map(|(index, _)| index)), update);
+    }
+
+    /// Starts to load the replicas that follow `indexes[position]`. A node's replicas do not fit
+    /// the processor's caches, and a batch touches most only once.
+    #[inline]
+    pub(super) fn prefetch_ahead(&self, indexes: &[ReplicaIndex], position: usize) {
+        let last = position + PREFETCH_DISTANCE;
+        let first = if position == 0 { 0 } else { last };
+        for index in indexes.iter().take(last + 1).skip(first) {
+            if let Some(Some(replica)) = self.replicas.get(index.0 as usize) {
+                prefetch_object::<Replica>(replica);
+            }
+        }
+    }
+
+    pub(super) fn list_unsettled(&self, slice: Slice) -> Vec<ReplicaIndex> {
+        list_indexes(&self.unsettled, self.get_positions(slice))
+    }
+
+    /// Returns the changed replicas of `slice`, which the caller must report.
+    pub(super) fn take_unreported(&mut self, slice: Slice) -> Vec<ReplicaIndex> {
+        let positions = self.get_positions(slice);
+        let indexes = list_indexes(&self.unreported, positions.clone());
+        self.unreported.remove_range(positions);
+        indexes
+    }
+
+    fn get_positions(&self, Slice { number, count }: Slice) -> Range<usize> {
+        let length = self.replicas.len();
+        length * number / count..length * (number + 1) / count
+    }
+}
+
+fn list_indexes(set: &FixedBitSet, positions: Range<usize>) -> Vec<ReplicaIndex> {
+    (set.ones()
+        .skip_while(|&position| position < positions.start))
+    .take_while(|&position| position < positions.end)
+    .map(|position| ReplicaIndex(position as u32))
+    .collect()
+}

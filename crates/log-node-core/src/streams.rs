@@ -1,0 +1,343 @@
+//! The streams of one replica: their fencing, positions and flow control.
+//!
+//! A replica serves one stream per session. At most one of them holds the streaming lease. The
+//! others belong to followers, which neither fence nor are fenced.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
+use walbroker_core::flow::TokenBucket;
+use walbroker_core::protocol::{
+    Refusal, ReplyBody, RequestTag, STREAM_WINDOW_BYTES, StreamData, Subscribe,
+};
+use walbroker_core::{Instant, Lsn, StreamEpoch, Term, TimelineId};
+
+use super::SessionId;
+use super::context::Context;
+
+/// Larger messages leave half of a session's window to smaller ones, so that timelines that are
+/// catching up cannot delay the live ones on the same session.
+const MAX_LIVE_MESSAGE_BYTES: u64 = 64 << 10;
+
+/// Large local messages may use this much of that half, while reads of the object store, which can
+/// hang, hold as much of the other. It exceeds one message plus what a consumer leaves uncredited.
+const MAX_BORROWED_BYTES: u64 = STREAM_WINDOW_BYTES / 4;
+
+/// How long after the end of its session an epoch excludes every lower one. See
+/// [`Streams::check_epoch`] for what it excludes afterwards.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A shard move needs three. Beyond the limit the oldest follower stream ends, because its session
+/// is the most likely to be dead.
+const MAX_FOLLOWER_COUNT: usize = 8;
+
+/// A standby copies a burst of its `max_copy_rate` times this duration.
+const COPY_BURST_DURATION: Duration = Duration::from_millis(250);
+
+/// Who subscribed with [`Streams::epoch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum EpochHolder {
+    Session(SessionId),
+    Absent { since: Instant },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Flow {
+    Idle,
+    Reading,
+    /// Listed in the session's `waiting_streams`.
+    AwaitingCredit,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Stream {
+    session: SessionId,
+    epoch: StreamEpoch,
+    next_lsn: Lsn,
+    copy_tokens: TokenBucket,
+    max_copy_rate: Option<u32>,
+    flow: Flow,
+    is_follower: bool,
+}
+
+/// What every stream message says about its replica.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct StreamHeader {
+    pub(super) timeline: TimelineId,
+    pub(super) term: Term,
+    pub(super) commit_lsn: Lsn,
+}
+
+/// The next committed bytes of a stream.
+#[derive(Clone, Debug)]
+pub(super) struct StreamRange {
+    pub(super) range: Range<Lsn>,
+    pub(super) is_cached: bool,
+    pub(super) needs_store: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Streams {
+    /// The highest streaming lease.
+    epoch: StreamEpoch,
+    epoch_holder: EpochHolder,
+    /// Oldest first.
+    streams: SmallVec<[Stream; 2]>,
+}
+
+impl Streams {
+    pub(super) fn new(now: Instant, claim: u64) -> Self {
+        Self {
+            epoch: StreamEpoch { claim, counter: 0 },
+            epoch_holder: EpochHolder::Absent { since: now },
+            streams: SmallVec::new(),
+        }
+    }
+
+    pub(super) fn get_epoch(&self) -> StreamEpoch {
+        self.epoch
+    }
+
+    /// Returns the session of the newest stream that is not a follower's.
+    pub(super) fn find_leased_session(&self) -> Option<SessionId> {
+        Some(self.streams.iter().rfind(|it| !it.is_follower)?.session)
+    }
+
+    pub(super) fn get_count(&self) -> usize {
+        self.streams.len()
+    }
+
+    /// Returns whether a stream holds the lease.
+    pub(super) fn is_leased(&self) -> bool {
+        self.streams.iter().any(|stream| !stream.is_follower)
+    }
+
+    /// Returns whether a stream has yet to send bytes below `commit_lsn`.
+    pub(super) fn is_behind(&self, commit_lsn: Lsn) -> bool {
+        self.streams
+            .iter()
+            .any(|stream| stream.next_lsn < commit_lsn)
+    }
+
+    /// Refuses an `epoch` that a higher lease has fenced.
+    ///
+    /// A counter only orders the subscriptions of one claim, and expires so that a false one cannot
+    /// exclude that claim. A claim never expires, unless `is_shard_owner`: the manifests fence page
+    /// servers, and their numbers decrease when a store is restored.
+    pub(super) fn check_epoch(
+        &self,
+        now: Instant,
+        epoch: StreamEpoch,
+        is_shard_owner: bool,
+    ) -> Result<(), Refusal> {
+        let is_expired = matches!(self.epoch_holder, EpochHolder::Absent { since } if now - since >= EPOCH_TIMEOUT)
+            && (is_shard_owner || epoch.claim == self.epoch.claim);
+        if epoch < self.epoch && !is_expired {
+            return Err(Refusal::StaleEpoch(self.epoch));
+        }
+        Ok(())
+    }
+
+    /// Adopts a peer's higher `claim`, which a lost disk may have stored. There is no stream yet.
+    pub(super) fn inherit_claim(&mut self, claim: u64) {
+        self.epoch = self.epoch.max(StreamEpoch { claim, counter: 0 });
+    }
+
+    /// Replaces the stream of `session`, and confirms the subscription.
+    pub(super) fn open_stream(
+        &mut self,
+        context: &mut Context,
+        header: StreamHeader,
+        session: SessionId,
+        subscribe: Subscribe,
+        is_follower: bool,
+    ) {
+        let Subscribe { epoch, lsn, .. } = subscribe;
+        self.remove_stream(context, |stream| stream.session == session);
+        let rivals = (self.streams.iter()).filter(|stream| stream.is_follower == is_follower);
+        let refusal = if is_follower {
+            (rivals.count() >= MAX_FOLLOWER_COUNT).then(|| {
+                Refusal::Unavailable(format!(
+                    "the timeline has more than {MAX_FOLLOWER_COUNT} followers"
+                ))
+            })
+        } else {
+            (self.epoch, self.epoch_holder) = (epoch, EpochHolder::Session(session));
+            Some(Refusal::StaleEpoch(epoch))
+        };
+        if let Some(refusal) = refusal
+            && let Some(rival) = self.remove_stream(context, |it| it.is_follower == is_follower)
+        {
+            rival.send_refusal(context, header.timeline, refusal);
+        }
+        let mut stream = Stream {
+            session,
+            epoch,
+            next_lsn: lsn,
+            copy_tokens: TokenBucket::default(),
+            max_copy_rate: subscribe.max_copy_rate,
+            flow: Flow::Idle,
+            is_follower,
+        };
+        stream.send_data(context, header, Bytes::new());
+        self.streams.push(stream);
+        context.stream_count += 1;
+    }
+
+    pub(super) fn close_stream(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        epoch: StreamEpoch,
+    ) {
+        self.remove_stream(context, |it| (it.session, it.epoch) == (session, epoch));
+    }
+
+    /// Returns one of `sessions` that has a stream or holds the epoch.
+    pub(super) fn find_session(&self, sessions: &FxHashSet<SessionId>) -> Option<SessionId> {
+        let holder = match self.epoch_holder {
+            EpochHolder::Session(session) => Some(session),
+            EpochHolder::Absent { .. } => None,
+        };
+        let subscribers = self.streams.iter().map(|stream| stream.session);
+        subscribers
+            .chain(holder)
+            .find(|session| sessions.contains(session))
+    }
+
+    pub(super) fn close_session(&mut self, context: &mut Context, session: SessionId) {
+        self.remove_stream(context, |stream| stream.session == session);
+        if self.epoch_holder == EpochHolder::Session(session) {
+            self.epoch_holder = EpochHolder::Absent { since: context.now };
+        }
+    }
+
+    /// Ends every stream with `refusal`.
+    pub(super) fn end_streams(
+        &mut self,
+        context: &mut Context,
+        timeline: TimelineId,
+        refusal: &Refusal,
+    ) {
+        while let Some(stream) = self.remove_stream(context, |_| true) {
+            stream.send_refusal(context, timeline, refusal.clone());
+        }
+    }
+
+    /// Notes that the stream of `session` was removed from that session's `waiting_streams`.
+    pub(super) fn resume_stream(&mut self, session: SessionId) {
+        for stream in &mut self.streams {
+            if (stream.session, stream.flow) == (session, Flow::AwaitingCredit) {
+                stream.flow = Flow::Idle;
+            }
+        }
+    }
+
+    /// Returns the position of the stream at `index`, unless it waits for a read.
+    pub(super) fn get_next_lsn(&self, index: usize) -> Option<Lsn> {
+        let stream = self.streams.get(index)?;
+        (stream.flow != Flow::Reading).then_some(stream.next_lsn)
+    }
+
+    /// Reserves credit for `next`, which the caller then reads and passes to [`Self::send_data`].
+    /// Returns `None` if the stream at `index` must wait, or has sent a notice instead.
+    pub(super) fn reserve_range(
+        &mut self,
+        context: &mut Context,
+        header: StreamHeader,
+        index: usize,
+        next: &StreamRange,
+    ) -> Option<(SessionId, StreamEpoch)> {
+        let stream = &mut self.streams[index];
+        let session = context.sessions.get_session_mut(stream.session)?;
+        let byte_count = next.range.end - next.range.start;
+        let reserved_bytes = if next.needs_store {
+            STREAM_WINDOW_BYTES / 2
+        } else if byte_count > MAX_LIVE_MESSAGE_BYTES {
+            STREAM_WINDOW_BYTES / 2 - session.store_credit_bytes.min(MAX_BORROWED_BYTES)
+        } else {
+            0
+        };
+        let has_credit = session.credit_bytes >= byte_count + reserved_bytes;
+        if let Some(rate) = stream.max_copy_rate {
+            let is_within_rate =
+                stream.charge_bytes(context.now, header.commit_lsn - stream.next_lsn, rate);
+            if !(is_within_rate && has_credit && next.is_cached) {
+                stream.next_lsn = header.commit_lsn;
+                stream.send_data(context, header, Bytes::new());
+                return None;
+            }
+        }
+        if byte_count == 0 {
+            return None;
+        }
+        if !has_credit {
+            if std::mem::replace(&mut stream.flow, Flow::AwaitingCredit) == Flow::Idle {
+                session.waiting_streams.push(header.timeline);
+            }
+            return None;
+        }
+        session.credit_bytes -= byte_count;
+        stream.flow = Flow::Reading;
+        Some((stream.session, stream.epoch))
+    }
+
+    /// Sends `data` if the stream that requested it still waits for it. Returns the bytes sent.
+    pub(super) fn send_data(
+        &mut self,
+        context: &mut Context,
+        header: StreamHeader,
+        (session, epoch): (SessionId, StreamEpoch),
+        lsn: Lsn,
+        data: Bytes,
+    ) -> u64 {
+        let mut streams = self.streams.iter_mut();
+        streams
+            .find(|it| (it.session, it.epoch, it.next_lsn) == (session, epoch, lsn))
+            .map_or(0, |stream| stream.send_data(context, header, data))
+    }
+
+    fn remove_stream(
+        &mut self,
+        context: &mut Context,
+        predicate: impl Fn(&Stream) -> bool,
+    ) -> Option<Stream> {
+        let index = self.streams.iter().position(predicate)?;
+        context.stream_count -= 1;
+        Some(self.streams.remove(index))
+    }
+}
+
+impl Stream {
+    /// Returns whether the timeline's recent bytes are within `rate`. Skipped bytes count too, so a
+    /// timeline above the rate gets no copies at all.
+    fn charge_bytes(&mut self, now: Instant, byte_count: u64, rate: u32) -> bool {
+        let (tokens, rate) = (&mut self.copy_tokens, f64::from(rate));
+        let balance = tokens.refill_tokens(now, rate, COPY_BURST_DURATION);
+        tokens.take_tokens(byte_count as f64);
+        tokens.limit_deficit(2.0 * rate * COPY_BURST_DURATION.as_secs_f64());
+        rate > 0.0 && balance >= byte_count as f64
+    }
+
+    fn send_data(&mut self, context: &mut Context, header: StreamHeader, data: Bytes) -> u64 {
+        let (lsn, byte_count) = (self.next_lsn, data.len() as u64);
+        (self.next_lsn, self.flow) = (lsn + byte_count, Flow::Idle);
+        let message = StreamData {
+            epoch: self.epoch,
+            term: header.term,
+            lsn,
+            commit_lsn: header.commit_lsn,
+            data,
+        };
+        context.send_reply(self.session, header.timeline, ReplyBody::Data(message));
+        byte_count
+    }
+
+    fn send_refusal(&self, context: &mut Context, timeline: TimelineId, refusal: Refusal) {
+        let tag = RequestTag::Stream(self.epoch);
+        context.send_refusal(self.session, timeline, tag, refusal);
+    }
+}

@@ -1,0 +1,224 @@
+//! Periodic work. It visits only the replicas that are unsettled or have changed.
+
+use std::time::Duration;
+
+use walbroker_core::Instant;
+use walbroker_core::progress::NodeLoad;
+use walbroker_core::protocol::{Heartbeat, SessionRole};
+use walbroker_core::timeouts::CACHE_DURATION;
+
+use super::replica::Replica;
+use super::replica_table::Slice;
+use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
+
+const TICKS_PER_SWEEP: usize = 5;
+/// Writers reconnect within 1 s, and the reports that reveal a gap take another.
+const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(super) struct Sweep {
+    tick_count: usize,
+    last_tick_time: Instant,
+    statistics: NodeStatistics,
+    /// The start time of a restarted node, until it has caught up.
+    recovery_start_time: Option<Instant>,
+}
+
+impl LogNode {
+    /// Runs timeouts, retries and reports. The driver calls it every [`TICK_INTERVAL`].
+    pub fn handle_tick(&mut self, now: Instant, usage: DiskUsage) {
+        self.context.now = now;
+        self.context.disk_usage = usage;
+        self.context.check_session_expiry();
+        let gap = now - std::mem::replace(&mut self.sweep.last_tick_time, now);
+        self.context.observations.record_tick_gap(now, gap);
+        if self.context.peers.handle_tick(now) || self.context.is_disk_stalled() {
+            self.context.resume_time = now;
+        }
+        self.context.writer.handle_tick(now);
+        self.context.send_acknowledgements(0);
+        self.context.admission.handle_tick(now);
+        let cache_bytes = self.context.settings.cache_bytes;
+        (self.context.cache).evict_entries(now, cache_bytes, CACHE_DURATION);
+        // Outputs would accumulate behind the stalled write.
+        if !self.context.is_disk_stalled() {
+            self.continue_catalog_change();
+            self.release_early_requests();
+            self.run_short_timeouts(gap);
+            self.maintain_replicas();
+            while let Some((_, timeline)) =
+                (self.context.position_saves).pop_front_if(|entry| entry.0 <= now)
+            {
+                self.update_replica(timeline, Replica::save_scheduled_positions);
+            }
+            self.maintain_tails();
+            self.context.maintain_exclusions();
+            self.send_heartbeats();
+        }
+    }
+
+    /// Records the write from `start_time` to `now` if it was slow. A pause of the process is not disk time.
+    pub(super) fn record_slow_write(&mut self, now: Instant, start_time: Instant) {
+        let observations = &mut self.context.observations;
+        observations.record_tick_gap(now, now - self.sweep.last_tick_time);
+        let duration =
+            now - (observations.pause_end_time).map_or(start_time, |time| time.max(start_time));
+        if duration > self.context.settings.disk_stall_timeout {
+            observations.slow_write = Some((now, duration));
+        }
+    }
+
+    /// Returns the node's gauges.
+    pub fn get_statistics(&self) -> NodeStatistics {
+        let DiskUsage {
+            used_bytes,
+            budget_bytes,
+            ..
+        } = self.context.disk_usage;
+        let load = NodeLoad {
+            timeline_count: self.replicas.get_count() as u32,
+            stream_count: self.context.stream_count,
+            disk_used_bytes: used_bytes,
+            disk_budget_bytes: budget_bytes,
+            ..self.sweep.statistics.load
+        };
+        NodeStatistics {
+            load,
+            retained_bytes: self.replicas.get_retained_bytes(),
+            ..self.sweep.statistics
+        }
+    }
+
+    /// Fills the gauges before the first sweep, so that a wiped node never appears verified.
+    pub(super) fn initialize_statistics(&mut self) {
+        self.update_statistics();
+        self.sweep.recovery_start_time =
+            (self.replicas.get_count() > 0).then_some(self.context.now);
+    }
+
+    pub(super) fn send_heartbeats(&mut self) {
+        let load = self.get_statistics().load;
+        let context = &mut self.context;
+        let (is_draining, has_uploads) = (context.is_draining, !context.uploads.is_idle());
+        // Peers take a draining node's leases at once, so they are told after its last upload.
+        context
+            .sessions
+            .send_heartbeats(context.now, |role, is_idle| Heartbeat {
+                load: restrict_load(load, role),
+                is_idle,
+                accepts_flushed: matches!(role, SessionRole::Peer { .. }),
+                incarnation: Some(context.incarnation),
+                upload_limit: (context.uploads.get_limit())
+                    .filter(|_| matches!(role, SessionRole::Peer { .. })),
+                is_recovering: self.sweep.recovery_start_time.is_some(),
+                is_draining: is_draining
+                    && !(has_uploads && matches!(role, SessionRole::Peer { .. })),
+            });
+    }
+
+    /// A few replicas that cannot catch up, such as those with a dead peer, do not prolong it.
+    fn finish_recovery(&mut self) {
+        let NodeStatistics {
+            load,
+            lagging_count,
+            ..
+        } = self.get_statistics();
+        let is_current = (lagging_count + load.unverified_count) <= load.timeline_count / 100;
+        self.sweep.recovery_start_time.take_if(|start_time| {
+            is_current && self.context.now - *start_time >= MIN_RECOVERY_DURATION
+        });
+    }
+
+    fn update_upload_limit(&mut self) {
+        let context = &mut self.context;
+        let backlogs = (context.uploads.iter_waiting_timelines())
+            .filter_map(|timeline| self.replicas.get_replica(timeline))
+            .filter_map(|replica| replica.get_held_backlog_bytes(context.node))
+            .collect();
+        let previous_limit = context.uploads.get_limit();
+        context.uploads.update_limit(context.now, backlogs);
+        if context.uploads.get_limit() != previous_limit {
+            context.sessions.expire_peer_heartbeats();
+        }
+    }
+
+    /// A settled replica adds nothing to these gauges.
+    fn update_statistics(&mut self) {
+        self.sweep.statistics = NodeStatistics::default();
+        for replica in self.replicas.iter_unsettled() {
+            replica.add_statistics(self.context.now, &mut self.sweep.statistics);
+        }
+    }
+
+    /// Runs the timeouts that cannot wait for a sweep, and have expired within the last `tick_gap`.
+    fn run_short_timeouts(&mut self, tick_gap: Duration) {
+        let timelines: Vec<_> = (self.replicas.iter_unsettled())
+            .filter(|replica| replica.has_short_timeout(&self.context, tick_gap))
+            .map(|replica| replica.spec.id)
+            .collect();
+        for timeline in timelines {
+            self.update_replica(timeline, Replica::handle_short_timeout);
+        }
+    }
+
+    fn maintain_replicas(&mut self) {
+        if self.context.exclusion.take_generation_change() {
+            let is_due = |replica: &Replica| replica.find_due_takeover(&self.context).is_some();
+            self.replicas
+                .update_matching(is_due, Replica::request_review);
+        }
+        let slice = Slice::new(self.sweep.tick_count, TICKS_PER_SWEEP);
+        self.sweep.tick_count += 1;
+        let indexes = self.replicas.list_unsettled(slice);
+        (self.replicas).update_each(&indexes, |replica| {
+            replica.run_maintenance(&mut self.context)
+        });
+        if slice.number + 1 < slice.count {
+            return;
+        }
+        debug_assert!(
+            (self.replicas).check_settled(|replica| !replica.needs_catch_up(&self.context))
+        );
+        debug_assert_eq!(
+            self.context.stream_count as usize,
+            (self.replicas.iter_replicas().map(Replica::get_stream_count)).sum::<usize>()
+        );
+        self.update_statistics();
+        self.context.uncommitted_bytes = self.sweep.statistics.uncommitted_bytes;
+        self.finish_recovery();
+        self.update_upload_limit();
+        self.publish_reports();
+    }
+
+    /// Runs once per sweep, because each batch of reports wakes the thread that sends it.
+    fn publish_reports(&mut self) {
+        let sweep_duration = TICK_INTERVAL * TICKS_PER_SWEEP as u32;
+        let sweep_count = (self.context.settings.report_interval).div_duration_f32(sweep_duration);
+        let slice = Slice::new(
+            self.sweep.tick_count / TICKS_PER_SWEEP - 1,
+            sweep_count.round().max(1.0) as usize,
+        );
+        let indexes = self.replicas.take_unreported(slice);
+        (self.replicas).update_each(&indexes, |replica| {
+            replica.publish_progress(&mut self.context)
+        });
+        if slice.number == 0 {
+            let load = self.get_statistics().load;
+            self.context.actions.push_back(Action::PublishLoad(load));
+        }
+    }
+}
+
+/// A tenant learns nothing of other tenants, except that its consumer should checkpoint.
+fn restrict_load(load: NodeLoad, role: SessionRole) -> NodeLoad {
+    match role {
+        SessionRole::Client { tenant: Some(_) } => NodeLoad::default(),
+        SessionRole::Consumer {
+            tenant: Some(_), ..
+        } => NodeLoad {
+            disk_used_bytes: load.needs_checkpoint().into(),
+            ..NodeLoad::default()
+        },
+        _ => load,
+    }
+}

@@ -1,0 +1,44 @@
+use walbroker_core::links::LinkEvent;
+use walbroker_core::protocol::{Alarm, Fetched, ReplyBody, RequestBody, Response};
+use walbroker_core::{Lsn, Term};
+
+use super::fixture::*;
+
+/// Only two lost disks let a later term drop what two replicas have called committed.
+#[test]
+fn replica_keeps_confirmed_bytes_that_a_later_term_lacks() {
+    let mut cluster = Cluster::start();
+    let sessions = cluster.open_writer();
+    for session in sessions {
+        cluster.send_request(session, build_append());
+    }
+    cluster.run_millis(500);
+    // A vote makes the replica ask for the states that confirm the commit.
+    cluster.send_request(sessions[0], build_vote(2));
+    let mut state = cluster.fetch_state(NODES[1], TIMELINE);
+    state.history = state.history.start_term(Term(2), Lsn(40));
+    let progress = &mut state.progress;
+    (progress.term, progress.flush_lsn, progress.commit_lsn) = (Term(2), Lsn(40), Lsn(40));
+    let offer_shorter_log = |cluster: &mut Cluster| {
+        let (state, lsn, data) = (state.clone(), Lsn(40), Default::default());
+        let body = ReplyBody::Fetched(Box::new(Fetched {
+            state,
+            lsn,
+            data,
+            checksum: None,
+        }));
+        let responses = vec![Response::Reply {
+            timeline: TIMELINE,
+            body,
+        }];
+        cluster.send_link_event((NODES[0], NODES[1]), LinkEvent::Responses(responses));
+        let own_state = cluster.fetch_state(NODES[0], TIMELINE);
+        (own_state.progress.flush_lsn, own_state.alarm)
+    };
+    assert_eq!(
+        offer_shorter_log(&mut cluster),
+        (Lsn(100), Some(Alarm::LogLost))
+    );
+    cluster.send_request(sessions[0], RequestBody::ResetWitness(Lsn(40)));
+    assert_eq!(offer_shorter_log(&mut cluster), (Lsn(40), None));
+}

@@ -1,0 +1,80 @@
+//! Only the winner of a term appends in it.
+
+use walbroker_core::protocol::{Candidacy, Refusal, ReplyBody, RequestBody, TermPromise};
+use walbroker_core::{Lsn, Term, WriterId};
+
+use super::fixture::*;
+
+/// Gives a vote or an announcement to a candidate that fences nobody.
+fn assign_to_rival(mut body: RequestBody) -> RequestBody {
+    let rival = (WriterId(99), Candidacy::TailRecovery);
+    match &mut body {
+        RequestBody::Vote(vote) => (vote.writer, vote.candidacy) = rival,
+        RequestBody::Elected(elected) => (elected.writer, elected.candidacy) = rival,
+        _ => panic!("{body:?} names no writer"),
+    }
+    body
+}
+
+#[test]
+fn no_reply_shows_a_client_the_id_of_another_writer() {
+    let mut cluster = Cluster::start();
+    cluster.open_writer();
+    let session = cluster.open_client(NODES[0]);
+    let votes = [1, 2].map(|term| assign_to_rival(build_vote(term)));
+    for body in [RequestBody::GetState].into_iter().chain(votes) {
+        cluster.send_request(session, body);
+        let promises: Vec<TermPromise> = match cluster.take_replies(session).remove(0) {
+            ReplyBody::State(state) | ReplyBody::Voted(state) => {
+                vec![state.promise, state.writer_promise]
+            }
+            ReplyBody::Refused(refused) => match refused.refusal {
+                Refusal::StaleTerm { writer_promise, .. } => vec![writer_promise],
+                refusal => panic!("unexpected refusal: {refusal}"),
+            },
+            reply => panic!("unexpected reply {reply:?}"),
+        };
+        assert!(promises.iter().all(|it| it.writer != Some(WriterId(1))));
+    }
+}
+
+#[test]
+fn append_needs_an_announcement_even_while_no_writer_is_attached() {
+    let mut cluster = Cluster::start();
+    cluster.open_writer();
+    cluster.replace_disk(NODES[0]);
+    cluster.run_millis(1000);
+    let session = cluster.open_client(NODES[0]);
+    cluster.send_request(session, build_append());
+    let progress = cluster.fetch_state(NODES[0], TIMELINE).progress;
+    assert!(progress.is_verified);
+    assert_eq!((progress.term, progress.flush_lsn), (Term(1), Lsn(0)));
+}
+
+#[test]
+fn loser_cannot_append_on_its_voter_after_that_has_fetched_the_winners_term() {
+    let mut cluster = Cluster::start();
+    let sessions = NODES.map(|node| cluster.open_client(node));
+    let losing_vote = assign_to_rival(build_vote(1));
+    cluster.send_request(sessions[0], losing_vote);
+    for body in [build_vote(1), build_announcement(1, 0)] {
+        for &session in &sessions[1..] {
+            cluster.send_request(session, body.clone());
+        }
+    }
+    // The refusal of an excessive term makes the replica ask its peers for their states.
+    cluster.send_request(sessions[0], build_vote(1 << 40));
+    cluster.run_millis(1000);
+    assert_eq!(
+        cluster.fetch_state(NODES[0], TIMELINE).progress.term,
+        Term(1)
+    );
+    for body in [assign_to_rival(build_announcement(1, 0)), build_append()] {
+        cluster.send_request(sessions[0], body);
+    }
+    cluster.run_millis(2000);
+    assert_eq!(
+        cluster.fetch_state(NODES[0], TIMELINE).progress.flush_lsn,
+        Lsn(0)
+    );
+}

@@ -1,0 +1,32 @@
+//! The content of a shard's checkpoint.
+
+use serde::{Deserialize, Serialize};
+use walbroker_core::{Lsn, Term, TimelineId};
+
+use super::{PageChanges, RecordDecoder};
+
+/// Everything but the pages that is needed to continue replaying a timeline.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplayPosition {
+    pub timeline: TimelineId,
+    /// The end of the consumed bytes, which may lie inside a record.
+    pub lsn: Lsn,
+    /// The term of the last chunk.
+    pub term: Term,
+    /// Holds the partial record below `lsn`, so that a torn record does not hold trimming back.
+    pub decoder: RecordDecoder,
+}
+
+/// One timeline's position, and its page changes since the previous checkpoint.
+#[derive(Clone, Debug, Default)]
+pub struct TimelineCheckpoint {
+    pub position: ReplayPosition,
+    pub pages: PageChanges,
+}
+
+/// The changes of a shard since its previous checkpoint.
+#[derive(Clone, Debug, Default)]
+pub struct Checkpoint {
+    /// All timelines of the shard, in id order. One that is absent has been deleted.
+    pub timelines: Vec<TimelineCheckpoint>,
+}

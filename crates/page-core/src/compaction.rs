@@ -1,0 +1,126 @@
+//! Decides which runs of a shard to merge. A run is the sorted output of one checkpoint or merge.
+
+use std::ops::Range;
+
+use walbroker_core::storage::MAX_RUN_COUNT;
+
+/// A shard of at most this size is rewritten as soon as it holds a deleted timeline.
+const SMALL_SHARD_BYTES: u64 = 4 << 20;
+
+/// The size of the page deltas in a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RunSize {
+    pub total_bytes: u64,
+    /// The part that belongs to deleted timelines.
+    pub deleted_bytes: u64,
+    /// Whether the run is an input of a merge in progress.
+    pub is_merging: bool,
+}
+
+/// Returns the indexes to merge in `runs`, which are ordered from oldest to newest. `is_purge_due`
+/// requests the removal of deleted timelines whatever it costs.
+///
+/// A merge of a large shard outlasts many checkpoints, so the runs beside it are merged meanwhile.
+pub fn plan_compaction(runs: &[RunSize], is_purge_due: bool) -> Option<Range<usize>> {
+    let mut end = 0;
+    let mut groups = runs.chunk_by(|left, right| left.is_merging == right.is_merging);
+    groups.find_map(|group| {
+        let start = end;
+        end += group.len();
+        let offset = find_merge_start(group, start == 0, is_purge_due)?;
+        (!group[0].is_merging).then_some(start + offset..end)
+    })
+}
+
+/// Merging everything when the newer runs outweigh the oldest keeps the storage within twice the
+/// live pages, and rewrites each byte a constant number of times.
+fn find_merge_start(runs: &[RunSize], has_base: bool, is_purge_due: bool) -> Option<usize> {
+    let total_bytes: u64 = runs.iter().map(|run| run.total_bytes).sum();
+    let deleted_bytes: u64 = runs.iter().map(|run| run.deleted_bytes).sum();
+    let is_purge_cheap = total_bytes <= SMALL_SHARD_BYTES.max(8 * deleted_bytes);
+    if deleted_bytes > 0 && (is_purge_due || is_purge_cheap) {
+        return Some(0);
+    }
+    // No run exceeds the live pages, so two runs are within the bound whatever their sizes.
+    if has_base && runs.len() > 2 && total_bytes > 2 * runs[0].total_bytes {
+        return Some(0);
+    }
+    if runs.len() <= MAX_RUN_COUNT {
+        return None;
+    }
+    // An older run joins only if the newer ones add at least half of its size.
+    let mut start = runs.len() - 2;
+    let mut merged_bytes = runs[start].total_bytes + runs[start + 1].total_bytes;
+    while start > 0 && runs[start - 1].total_bytes <= 2 * merged_bytes {
+        start -= 1;
+        merged_bytes += runs[start].total_bytes;
+    }
+    Some(start)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_run(total_bytes: u64) -> RunSize {
+        RunSize {
+            total_bytes,
+            ..RunSize::default()
+        }
+    }
+
+    /// Adds 10,000 checkpoints of size 1, and returns the write amplification.
+    fn simulate_checkpoints(live_bytes: u64) -> f64 {
+        let (mut runs, mut written_bytes) = (Vec::new(), 0);
+        for _ in 0..10_000 {
+            runs.push(create_run(1));
+            written_bytes += 1;
+            while let Some(inputs) = plan_compaction(&runs, true) {
+                let input_bytes: u64 = runs.drain(inputs).map(|run| run.total_bytes).sum();
+                runs.push(create_run(input_bytes.min(live_bytes)));
+                written_bytes += input_bytes.min(live_bytes);
+            }
+            assert!(runs.len() <= MAX_RUN_COUNT);
+            assert!(runs.iter().map(|run| run.total_bytes).sum::<u64>() <= 2 * live_bytes);
+        }
+        written_bytes as f64 / 10_000.0
+    }
+
+    #[test]
+    fn bounds_run_count_storage_and_write_amplification() {
+        for live_bytes in [1, 10, 100, 1000, 10_000] {
+            let amplification = simulate_checkpoints(live_bytes);
+            println!("live_bytes {live_bytes}: write amplification {amplification:.1}");
+            assert!(amplification < 10.0);
+        }
+    }
+
+    #[test]
+    fn new_runs_are_merged_during_a_merge_of_older_ones() {
+        let mut runs = vec![
+            RunSize {
+                is_merging: true,
+                ..create_run(1000)
+            };
+            3
+        ];
+        runs.extend([create_run(1); MAX_RUN_COUNT]);
+        assert_eq!(plan_compaction(&runs, false), None);
+        runs.push(create_run(1));
+        assert_eq!(plan_compaction(&runs, false), Some(3..runs.len()));
+    }
+
+    #[test]
+    fn small_deletion_in_a_large_shard_waits_for_the_purge() {
+        let create_runs = |deleted_bytes| {
+            [RunSize {
+                total_bytes: 1 << 30,
+                deleted_bytes,
+                is_merging: false,
+            }]
+        };
+        assert_eq!(plan_compaction(&create_runs(1), false), None);
+        assert_eq!(plan_compaction(&create_runs(1), true), Some(0..1));
+        assert_eq!(plan_compaction(&create_runs(1 << 28), false), Some(0..1));
+    }
+}

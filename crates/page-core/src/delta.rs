@@ -1,0 +1,247 @@
+//! Changes to one page.
+//!
+//! An encoded delta is a sequence of patches, each `offset (2) | length (2) | data`. A later patch
+//! overwrites an earlier one, so concatenating deltas composes them. A page image is a delta with
+//! one patch over the whole page.
+
+use super::PAGE_SIZE;
+
+const PATCH_HEADER_BYTES: usize = 4;
+
+/// A delta of this size is merged instead of grown, which bounds a hot page's memory and read time.
+const MERGE_THRESHOLD_BYTES: usize = PAGE_SIZE + PAGE_SIZE / 4;
+
+const GROWTH_BYTES: usize = 512;
+
+/// The updates of one page since a checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PageDelta {
+    encoded: Vec<u8>,
+}
+
+impl PageDelta {
+    /// Overwrites the bytes from `offset` with `data`.
+    ///
+    /// # Panics
+    /// If `data` extends beyond the page.
+    pub fn push_patch(&mut self, offset: u16, data: &[u8]) {
+        assert!(usize::from(offset) + data.len() <= PAGE_SIZE);
+        if data.len() == PAGE_SIZE {
+            self.encoded.clear();
+        }
+        self.reserve_bytes(PATCH_HEADER_BYTES + data.len());
+        write_patch(&mut self.encoded, offset.into(), data);
+    }
+
+    /// Adds encoded `deltas`, oldest first.
+    pub(super) fn append_deltas<'a>(&mut self, deltas: impl Iterator<Item = &'a [u8]> + Clone) {
+        self.reserve_bytes(deltas.clone().map(<[u8]>::len).sum());
+        deltas.for_each(|delta| self.encoded.extend_from_slice(delta));
+    }
+
+    fn reserve_bytes(&mut self, byte_count: usize) {
+        let required_bytes = self.encoded.len() + byte_count;
+        if required_bytes <= self.encoded.capacity() {
+            return;
+        }
+        if required_bytes > MERGE_THRESHOLD_BYTES {
+            let mut merger = DeltaMerger::default();
+            merger.add_delta(&self.encoded);
+            self.encoded.clear();
+            merger.finish_delta(false, &mut self.encoded);
+        }
+        // Spare capacity counts against `memory_limit`, so it does not double.
+        let capacity = match self.encoded.len() {
+            0 => byte_count,
+            length => (length + byte_count).next_multiple_of(GROWTH_BYTES),
+        };
+        self.encoded.reserve_exact(capacity - self.encoded.len());
+    }
+
+    /// Returns the encoded delta.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    pub(super) fn get_allocated_bytes(&self) -> usize {
+        self.encoded.capacity()
+    }
+}
+
+/// Combines deltas of one page into a delta without overwritten bytes.
+#[derive(Clone, Debug)]
+pub struct DeltaMerger {
+    page: [u8; PAGE_SIZE],
+    /// One bit for each byte of `page` that a patch has written.
+    coverage: [u64; PAGE_SIZE / 64],
+}
+
+impl Default for DeltaMerger {
+    fn default() -> Self {
+        Self {
+            page: [0; _],
+            coverage: [0; _],
+        }
+    }
+}
+
+impl DeltaMerger {
+    /// Adds a delta that is newer than those added before.
+    pub fn add_delta(&mut self, mut delta: &[u8]) {
+        while let Some((mut start, data)) = take_patch(&mut delta) {
+            let end = start + data.len();
+            self.page[start..end].copy_from_slice(data);
+            while start < end {
+                let bit_count = (64 - start % 64).min(end - start);
+                self.coverage[start / 64] |= u64::MAX >> (64 - bit_count) << (start % 64);
+                start += bit_count;
+            }
+        }
+    }
+
+    /// Appends to `output` the combination of `deltas`, oldest first. See [`Self::finish_delta`].
+    pub fn merge_deltas(&mut self, deltas: &[&[u8]], is_base: bool, output: &mut Vec<u8>) {
+        if let Some(last) = deltas.last()
+            && last.len() == PATCH_HEADER_BYTES + PAGE_SIZE
+            && has_page_image(last)
+        {
+            return output.extend_from_slice(last);
+        }
+        deltas.iter().for_each(|delta| self.add_delta(delta));
+        self.finish_delta(is_base, output);
+    }
+
+    /// Appends the combined delta to `output` and resets the merger. `is_base` states that the page
+    /// has no older delta, which allows a page image if that is smaller.
+    pub fn finish_delta(&mut self, is_base: bool, output: &mut Vec<u8>) {
+        let delta_start = output.len();
+        let mut start = self.find_byte(0, true);
+        while start < PAGE_SIZE {
+            let end = self.find_byte(start, false);
+            write_patch(output, start, &self.page[start..end]);
+            start = self.find_byte(end, true);
+        }
+        self.coverage.fill(0);
+        if is_base && output.len() - delta_start > PATCH_HEADER_BYTES + PAGE_SIZE {
+            self.page.fill(0);
+            apply_delta(&output[delta_start..], &mut self.page);
+            output.truncate(delta_start);
+            write_patch(output, 0, &self.page);
+        }
+    }
+
+    /// Returns the first offset from `offset` whose coverage is `is_covered`, or the page size.
+    fn find_byte(&self, mut offset: usize, is_covered: bool) -> usize {
+        while let Some(&word) = self.coverage.get(offset / 64) {
+            let matches = (if is_covered { word } else { !word }) >> (offset % 64);
+            if matches != 0 {
+                return offset + matches.trailing_zeros() as usize;
+            }
+            offset += 64 - offset % 64;
+        }
+        PAGE_SIZE
+    }
+}
+
+/// Writes the patches of an encoded delta into `page`.
+pub fn apply_delta(mut delta: &[u8], page: &mut [u8; PAGE_SIZE]) {
+    while let Some((offset, data)) = take_patch(&mut delta) {
+        page[offset..][..data.len()].copy_from_slice(data);
+    }
+}
+
+/// Returns whether `delta` has a patch over the whole page, which replaces all older deltas.
+pub fn has_page_image(mut delta: &[u8]) -> bool {
+    while delta.len() > PAGE_SIZE
+        && let Some((_, data)) = take_patch(&mut delta)
+    {
+        if data.len() == PAGE_SIZE {
+            return true;
+        }
+    }
+    false
+}
+
+/// Returns whether `delta` consists of whole patches that lie within a page.
+pub fn is_valid_delta(mut delta: &[u8]) -> bool {
+    while take_patch(&mut delta).is_some() {}
+    delta.is_empty()
+}
+
+pub(super) fn write_patch(output: &mut Vec<u8>, offset: usize, data: &[u8]) {
+    output.reserve(PATCH_HEADER_BYTES + data.len());
+    output.extend_from_slice(&(offset as u16).to_le_bytes());
+    output.extend_from_slice(&(data.len() as u16).to_le_bytes());
+    output.extend_from_slice(data);
+}
+
+fn take_patch<'a>(delta: &mut &'a [u8]) -> Option<(usize, &'a [u8])> {
+    let (offset, rest) = delta.split_first_chunk()?;
+    let (length, rest) = rest.split_first_chunk()?;
+    let offset = usize::from(u16::from_le_bytes(*offset));
+    let (data, rest) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+    if offset + data.len() > PAGE_SIZE {
+        return None;
+    }
+    *delta = rest;
+    Some((offset, data))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::create_proptest_config;
+
+    proptest! {
+        #![proptest_config(create_proptest_config())]
+
+        #[test]
+        fn merging_preserves_the_page(
+            patches in vec((0..PAGE_SIZE, 0..PAGE_SIZE, 0..13u32, any::<u8>()), 0..200),
+            is_base: bool,
+        ) {
+            let older_page = [u8::from(!is_base); PAGE_SIZE];
+            let mut expected = older_page;
+            let mut delta = PageDelta::default();
+            for (offset, length, shift, value) in patches {
+                let data = vec![value; (length >> shift).min(PAGE_SIZE - offset)];
+                expected[offset..][..data.len()].copy_from_slice(&data);
+                delta.push_patch(offset as u16, &data);
+                prop_assert!(delta.get_allocated_bytes() <= 8 * PAGE_SIZE);
+            }
+            let mut merger = DeltaMerger::default();
+            merger.add_delta(delta.as_bytes());
+            let (mut merged, mut remainder) = (Vec::new(), Vec::new());
+            merger.finish_delta(is_base, &mut merged);
+            merger.finish_delta(is_base, &mut remainder);
+            for encoded in [delta.as_bytes(), &merged] {
+                let mut page = older_page;
+                apply_delta(encoded, &mut page);
+                prop_assert!(is_valid_delta(encoded) && page == expected);
+            }
+            prop_assert!(remainder.is_empty());
+        }
+    }
+
+    #[test]
+    fn fragmented_base_becomes_an_image() {
+        let mut delta = PageDelta::default();
+        for offset in (0..PAGE_SIZE as u16).step_by(2) {
+            delta.push_patch(offset, &[9]);
+        }
+        let mut merger = DeltaMerger::default();
+        merger.add_delta(delta.as_bytes());
+        let mut image = Vec::new();
+        merger.finish_delta(true, &mut image);
+        assert_eq!(image[PATCH_HEADER_BYTES..], [9, 0].repeat(PAGE_SIZE / 2));
+    }
+
+    #[test]
+    fn truncated_or_overlong_patch_is_invalid() {
+        assert!(!is_valid_delta(&[0, 0, 2, 0, 9]));
+        assert!(!is_valid_delta(&[0xFF, 0x1F, 2, 0, 9, 9]));
+    }
+}

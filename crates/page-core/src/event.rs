@@ -1,0 +1,28 @@
+//! The events that a page server records and the history checker reads.
+
+use serde::{Deserialize, Serialize};
+use walbroker_core::{Lsn, ShardId, TimelineId};
+
+/// An entry of the event log, which also has each [`walbroker_client_core::consumer::ConsumerEvent`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum PageServerEvent {
+    /// The claim's checkpoint ends at `positions`. A former follower has already replayed beyond them.
+    ShardClaimed {
+        shard: ShardId,
+        claim: u64,
+        positions: Vec<(TimelineId, Lsn)>,
+    },
+    /// Written before `positions` are reported as durable.
+    CheckpointCommitted {
+        shard: ShardId,
+        claim: u64,
+        manifest: u64,
+        positions: Vec<(TimelineId, Lsn)>,
+    },
+    /// The server has lost `claim`. It serves the shard for a little longer, or goes on as its follower.
+    ShardReleased { shard: ShardId, claim: u64 },
+    /// Any other entry, when the log is read. A page server never writes it.
+    #[serde(other)]
+    Other,
+}

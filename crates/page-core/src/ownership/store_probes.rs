@@ -1,0 +1,83 @@
+//! Judges page servers by the probe objects that they write to the object store.
+//!
+//! A server that cannot write cannot give its shards away either, so its peers take them. A silent
+//! server whose probe object changes is alive, and only cut off from this one.
+
+use std::collections::BTreeMap;
+
+use walbroker_core::NodeId;
+
+use super::ProbeRound;
+
+/// The consecutive failed writes after which a server tells its peers.
+const FAILURE_COUNT: u32 = 2;
+
+/// The successful writes after which a server takes the shards of a peer that still cannot write.
+/// When an outage for all servers ends, each notices it within one store timeout and two rounds.
+pub(super) const TAKEOVER_WRITE_COUNT: u32 = 10;
+
+/// The result of writing this server's probe object, and of reading those of silent peers.
+#[derive(Clone, Debug, Default)]
+pub struct StoreProbe {
+    pub is_writable: bool,
+    /// Each write of a probe object changes its nonce.
+    pub peer_nonces: BTreeMap<NodeId, u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct StoreProbes {
+    failure_count: u32,
+    is_checkpoint_failing: bool,
+    /// For each peer that cannot write, the consecutive writes that have succeeded here meanwhile,
+    /// and since this server's checkpoints last failed.
+    write_counts: BTreeMap<NodeId, u32>,
+    peer_nonces: BTreeMap<NodeId, u64>,
+}
+
+impl StoreProbes {
+    /// Returns the peers whose probe object has changed since the previous read.
+    pub(super) fn handle_round(&mut self, round: &ProbeRound) -> Vec<NodeId> {
+        self.is_checkpoint_failing = round.is_checkpoint_failing;
+        self.write_counts = (round.replies.iter())
+            .filter(|(_, reply)| reply.has_store_failure)
+            .map(|(&peer, _)| (peer, self.write_counts.get(&peer).copied().unwrap_or(0)))
+            .collect();
+        if round.is_checkpoint_failing {
+            // The peer may have the same failure, and needs all of these rounds to notice its end.
+            self.write_counts.values_mut().for_each(|count| *count = 0);
+        }
+        let Some(probe) = &round.store_probe else {
+            return Vec::new();
+        };
+        let count_if = |condition, count: u32| match condition {
+            true => count.saturating_add(1),
+            false => 0,
+        };
+        self.failure_count = count_if(!probe.is_writable, self.failure_count);
+        for count in self.write_counts.values_mut() {
+            *count = count_if(probe.is_writable && !round.is_checkpoint_failing, *count);
+        }
+        (probe.peer_nonces.iter())
+            .filter(|&(&peer, &nonce)| self.peer_nonces.insert(peer, nonce) != Some(nonce))
+            .map(|(&peer, _)| peer)
+            .collect()
+    }
+
+    /// Returns whether the last write failed here, or a peer reports failures.
+    pub(super) fn is_failure_suspected(&self) -> bool {
+        self.failure_count > 0 || !self.write_counts.is_empty()
+    }
+
+    pub(super) fn has_probe_failure(&self) -> bool {
+        self.failure_count >= FAILURE_COUNT
+    }
+
+    pub(super) fn has_own_failure(&self) -> bool {
+        self.has_probe_failure() || self.is_checkpoint_failing
+    }
+
+    /// Returns whether `peer` cannot write although this server can.
+    pub(super) fn has_peer_failure(&self, peer: NodeId) -> bool {
+        self.write_counts.get(&peer) >= Some(&TAKEOVER_WRITE_COUNT)
+    }
+}

@@ -1,0 +1,88 @@
+//! Refuses chunks beyond the memory limit.
+//!
+//! A timeline pauses only after one of its own chunks, so pauses alone admit a chunk of every timeline.
+
+use walbroker_client_core::consumer::Chunk;
+use walbroker_core::TimelineId;
+
+use super::{ApplyOutcome, MemoryUsage, Replay, SHARD_INVARIANT, TIMELINE_INVARIANT};
+
+/// The changes may exceed their limit by this much and one chunk. It covers the chunks that are in flight
+/// when a few timelines pause, which would otherwise be sent twice.
+const MAX_EXCESS_BYTES: usize = 16 << 20;
+
+/// The changes of a chunk of small updates take up to about this many times its size.
+const MAX_EXPANSION_FACTOR: usize = 16;
+
+/// The refused chunk of a paused timeline. The smallest resumes first, and then the oldest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Deferral {
+    pub(super) chunk_bytes: usize,
+    sequence_number: u64,
+}
+
+impl Replay {
+    /// Only other servers can free the changes of followed shards, so those never block the owned ones.
+    fn get_headroom_bytes(&self, timeline: TimelineId) -> usize {
+        let MemoryUsage {
+            limit_bytes,
+            mut total_bytes,
+            followed_bytes,
+        } = self.memory;
+        if followed_bytes > limit_bytes / 2 {
+            let shard = &self.shards[&self.timelines[&timeline].shard];
+            if !shard.is_followed {
+                total_bytes -= followed_bytes.saturating_sub(limit_bytes);
+            } else if !shard.is_owner_silent {
+                total_bytes = total_bytes.max(followed_bytes + limit_bytes / 2);
+            }
+        }
+        (limit_bytes.saturating_add(MAX_EXCESS_BYTES)).saturating_sub(total_bytes)
+    }
+
+    /// Returns `None` if `chunk` may be applied. Otherwise its timeline is paused before it.
+    pub(super) fn defer_chunk(&mut self, chunk: &Chunk) -> Option<ApplyOutcome> {
+        let must_pause = !self.deferrals.contains_key(&chunk.timeline);
+        if must_pause {
+            if self.get_headroom_bytes(chunk.timeline) > 0 {
+                return None;
+            }
+            self.deferral_count += 1;
+            let deferral = Deferral {
+                chunk_bytes: chunk.data.len().next_power_of_two(),
+                sequence_number: self.deferral_count,
+            };
+            self.deferrals.insert(chunk.timeline, deferral);
+            let timeline = self
+                .timelines
+                .get(&chunk.timeline)
+                .expect(TIMELINE_INVARIANT);
+            let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
+            shard.paused_timelines.insert(chunk.timeline);
+        }
+        Some(ApplyOutcome {
+            must_pause,
+            is_deferred: true,
+            ..ApplyOutcome::default()
+        })
+    }
+
+    /// Ends as many deferrals as the headroom covers, and at least one if there is any.
+    /// Each further timeline would only be sent a chunk to refuse.
+    pub(super) fn end_deferrals(&mut self) {
+        let mut deferrals: Vec<(Deferral, TimelineId)> = (self.deferrals.iter())
+            .map(|(&timeline, &deferral)| (deferral, timeline))
+            .filter(|&(_, timeline)| {
+                self.get_headroom_bytes(timeline) > 0 && self.is_resumable(timeline)
+            })
+            .collect();
+        deferrals.sort_unstable();
+        let mut expected_bytes = 0;
+        for (deferral, timeline) in deferrals {
+            if expected_bytes < self.get_headroom_bytes(timeline) {
+                expected_bytes += deferral.chunk_bytes * MAX_EXPANSION_FACTOR;
+                self.deferrals.remove(&timeline);
+            }
+        }
+    }
+}

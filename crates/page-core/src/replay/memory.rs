@@ -1,0 +1,211 @@
+//! Accounts for the memory of changes, and decides which timelines pause or lose their changes.
+
+use std::time::Duration;
+
+use walbroker_core::{Instant, Lsn, ShardId, TimelineId};
+
+use super::{BufferPool, Replay, SHARD_INVARIANT, STALL_TIMEOUT, Shard, Timeline};
+use crate::{Checkpoint, ReplayPosition, TimelineCheckpoint};
+
+/// This fraction of a limit is reserved for timelines with few changes.
+const RESERVE_DIVISOR: usize = 6;
+
+/// Once only the reserve is free, a timeline may hold this fraction of the free memory, or an equal
+/// share of the reserve. Timelines therefore pause in descending order of size.
+const RESERVE_SHARE_DIVISOR: usize = 64;
+
+/// A timeline resumes once it would run with this fraction of the limit more in use.
+const HYSTERESIS_DIVISOR: usize = 16;
+
+/// The last discard that cancelled a checkpoint of a shard. The store may only have been slow, and would
+/// never finish a checkpoint if each were cancelled after the same time.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Cancellation {
+    timeline: TimelineId,
+    /// The end of the discarded changes.
+    lsn: Lsn,
+    /// Replaces [`STALL_TIMEOUT`] for the shard's checkpoints until one covers `lsn`.
+    next_timeout: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct MemoryUsage {
+    pub(super) limit_bytes: usize,
+    pub(super) total_bytes: usize,
+    /// The part of `total_bytes` in followed shards.
+    pub(super) followed_bytes: usize,
+}
+
+impl MemoryUsage {
+    /// Records that a timeline of `shard` has changed its size from `previous` to `current`.
+    pub(super) fn record_change(&mut self, shard: &mut Shard, previous: usize, current: usize) {
+        shard.memory_bytes = shard.memory_bytes + current - previous;
+        self.total_bytes = self.total_bytes + current - previous;
+        if shard.is_followed {
+            self.followed_bytes = self.followed_bytes + current - previous;
+        }
+    }
+
+    /// Returns the usage with the margin of [`HYSTERESIS_DIVISOR`] added.
+    fn add_margin(self) -> Self {
+        let margin_bytes = self.limit_bytes / HYSTERESIS_DIVISOR;
+        Self {
+            total_bytes: self.total_bytes + margin_bytes,
+            followed_bytes: self.followed_bytes + margin_bytes,
+            ..self
+        }
+    }
+
+    /// Returns the size above which a timeline of `shard` pauses. Followed shards leave half of the
+    /// limit to those that only this server can keep current.
+    pub(super) fn compute_timeline_limit(&self, shard: &Shard, timeline_count: usize) -> usize {
+        let compute_limit = |limit_bytes: usize, used_bytes| {
+            let reserve_bytes = limit_bytes / RESERVE_DIVISOR;
+            match limit_bytes.saturating_sub(used_bytes) {
+                0 => 0,
+                free_bytes if free_bytes > reserve_bytes => usize::MAX,
+                // The largest timeline needs no share.
+                free_bytes => (free_bytes / RESERVE_SHARE_DIVISOR)
+                    .max(reserve_bytes / (timeline_count.max(2) - 1)),
+            }
+        };
+        let limit = compute_limit(self.limit_bytes, self.total_bytes);
+        match shard.is_followed && !shard.is_owner_silent {
+            true => limit.min(compute_limit(self.limit_bytes / 2, self.followed_bytes)),
+            false => limit,
+        }
+    }
+}
+
+impl Replay {
+    /// Returns the paused timelines for which enough memory is free again.
+    pub fn take_resumable_timelines(&mut self) -> Vec<TimelineId> {
+        self.end_deferrals();
+        let paused_timelines = (self.shards.values()).flat_map(|shard| &shard.paused_timelines);
+        let timelines: Vec<_> = (paused_timelines.copied())
+            .filter(|timeline| {
+                !self.deferrals.contains_key(timeline) && self.is_resumable(*timeline)
+            })
+            .collect();
+        for &timeline in &timelines {
+            self.clear_pause(timeline);
+        }
+        timelines
+    }
+
+    /// Returns whether the changes of a paused timeline are small enough, and not discarded.
+    pub(super) fn is_resumable(&self, id: TimelineId) -> bool {
+        let timeline = &self.timelines[&id];
+        let shard = &self.shards[&timeline.shard];
+        let limit = (self.memory.add_margin()).compute_timeline_limit(shard, self.timelines.len());
+        timeline.pages.get_memory_bytes() <= limit && !shard.discarded_timelines.contains(&id)
+    }
+
+    /// Returns the timeline whose changes must be freed for smaller ones. Of the timelines that are paused or
+    /// about to pause, it is the largest, if its shard is stalled and another has less than half its size.
+    /// The caller polls this regularly, and discards each result.
+    pub(crate) fn poll_discard(&mut self, now: Instant) -> Option<(ShardId, TimelineId)> {
+        for id in Vec::from_iter(self.shards.keys().copied()) {
+            let is_waiting = self.shards[&id].pending.is_some() || self.is_full(id);
+            let start_time = &mut self
+                .shards
+                .get_mut(&id)
+                .expect(SHARD_INVARIANT)
+                .wait_start_time;
+            *start_time = is_waiting.then(|| start_time.unwrap_or(now));
+        }
+        let (memory, mut candidates) = (self.memory.add_margin(), Vec::new());
+        for (&id, shard) in &self.shards {
+            let limit = memory.compute_timeline_limit(shard, self.timelines.len());
+            if shard.memory_bytes > limit {
+                let sizes = (shard.timelines.iter()).map(|&timeline| {
+                    (
+                        self.timelines[&timeline].pages.get_memory_bytes(),
+                        id,
+                        timeline,
+                    )
+                });
+                candidates.extend(sizes.filter(|(byte_count, ..)| *byte_count > limit));
+            }
+        }
+        let (&(min_bytes, ..), &(max_bytes, id, timeline)) =
+            (candidates.iter().min()?, candidates.iter().max()?);
+        let min_bytes = (self.deferrals.iter())
+            .map(|(id, deferral)| {
+                self.timelines[id].pages.get_memory_bytes() + deferral.chunk_bytes
+            })
+            .fold(min_bytes, usize::min);
+        let timeout = self.get_stall_timeout(id);
+        let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
+        if max_bytes <= 2 * min_bytes || now - shard.wait_start_time? < timeout {
+            return None;
+        }
+        if shard.pending.is_some() {
+            shard.cancellation = Some(Cancellation {
+                timeline,
+                lsn: self.timelines[&timeline].position.lsn,
+                next_timeout: 2 * timeout,
+            });
+        }
+        Some((id, timeline))
+    }
+
+    fn get_stall_timeout(&self, shard: ShardId) -> Duration {
+        let shard = &self.shards[&shard];
+        let is_uncovered = |cancellation: &Cancellation| {
+            (self.timelines.get(&cancellation.timeline))
+                .is_some_and(|timeline| timeline.durable_lsn < cancellation.lsn)
+        };
+        (shard.cancellation)
+            .filter(|cancellation| shard.pending.is_some() && is_uncovered(cancellation))
+            .map_or(STALL_TIMEOUT, |cancellation| cancellation.next_timeout)
+    }
+
+    /// Returns a timeline of a followed shard to `position`, from a committed checkpoint, and pauses it.
+    /// The log nodes retain the log from there. The result holds the changes, which take long to free.
+    pub(crate) fn discard_timeline(&mut self, position: ReplayPosition) -> Checkpoint {
+        let (id, mut timelines) = (position.timeline, Vec::new());
+        let shard = (self.shards.get_mut(&self.timelines[&id].shard)).expect(SHARD_INVARIANT);
+        assert!(shard.is_followed, "a claim applies each byte once");
+        shard.paused_timelines.insert(id);
+        shard.discarded_timelines.insert(id);
+        self.update_timeline(id, |timeline, _| {
+            timeline.discarded_lsn = timeline.discarded_lsn.max(timeline.position.lsn);
+            timeline.durable_lsn = position.lsn;
+            timelines.push(TimelineCheckpoint {
+                position: std::mem::replace(&mut timeline.position, position),
+                pages: std::mem::take(&mut timeline.pages),
+            });
+        });
+        Checkpoint { timelines }
+    }
+
+    /// Returns whether a timeline of `shard` is below a position that it had reached before a discard.
+    pub(crate) fn has_unreplayed_changes(&self, shard: ShardId) -> bool {
+        (self.shards[&shard].timelines.iter())
+            .map(|id| &self.timelines[id])
+            .any(|timeline| timeline.position.lsn < timeline.discarded_lsn)
+    }
+
+    /// Records that some server has created a manifest of `shard`, which ends a stall.
+    pub(crate) fn record_manifest(&mut self, shard: ShardId) {
+        let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
+        shard.wait_start_time = None;
+        shard.discarded_timelines.clear();
+    }
+
+    /// Runs `update`, and accounts for the memory that it frees.
+    pub(super) fn update_timeline(
+        &mut self,
+        id: TimelineId,
+        update: impl FnOnce(&mut Timeline, &mut BufferPool),
+    ) {
+        if let Some(timeline) = self.timelines.get_mut(&id) {
+            let previous_bytes = timeline.pages.get_memory_bytes();
+            update(timeline, &mut self.pool);
+            let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
+            self.memory
+                .record_change(shard, previous_bytes, timeline.pages.get_memory_bytes());
+        }
+    }
+}

@@ -1,0 +1,449 @@
+//! The in-memory state of a page server: what it applied since each shard's last checkpoint.
+
+mod deferral;
+mod following;
+mod memory;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use walbroker_client_core::consumer::Chunk;
+use walbroker_core::prefetch::prefetch_object;
+use walbroker_core::{Instant, Lsn, ShardId, TimelineId};
+
+use self::deferral::Deferral;
+use self::memory::{Cancellation, MemoryUsage};
+pub(super) use self::schedule::CheckpointTicket;
+use self::schedule::Schedule;
+use super::changes::BufferPool;
+use super::{Checkpoint, PageChanges, Record, ReplayPosition, TimelineCheckpoint};
+
+/// A shard is stalled once it has waited this long for a checkpoint.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The pool keeps up to this fraction of the memory limit, which covers several checkpoints.
+const POOL_DIVISOR: usize = 24;
+
+/// The limits of a [`Replay`].
+#[derive(Clone, Copy, Debug)]
+pub struct ReplaySettings {
+    /// The longest time between the starts of two checkpoints of a shard that changes.
+    pub checkpoint_interval: Duration,
+    /// The size of a shard's deltas that starts a checkpoint.
+    pub checkpoint_bytes: usize,
+    /// The limit on all deltas that are not in a committed checkpoint. Chunks that were delivered
+    /// before a timeline was paused can exceed it.
+    pub memory_limit_bytes: usize,
+    pub jitter_seed: u64,
+}
+
+/// The effect of one chunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ApplyOutcome {
+    pub record_count: usize,
+    /// The bytes that belong to no record.
+    pub skipped_bytes: usize,
+    /// The caller pauses the stream until [`Replay::take_resumable_timelines`] returns it.
+    pub must_pause: bool,
+    /// The chunk was not applied. Before it pauses the stream, the caller restarts it at the applied LSN.
+    pub is_deferred: bool,
+}
+
+/// The part of a page that is not in a committed checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecentPage {
+    /// The encoded changes up to `lsn`, from `durable_lsn` or earlier.
+    pub delta: Vec<u8>,
+    pub lsn: Lsn,
+    pub durable_lsn: Lsn,
+    /// The highest position whose changes were discarded for memory or with a lost run. Readers may have seen them.
+    pub discarded_lsn: Lsn,
+}
+
+#[derive(Debug, Default)]
+struct Timeline {
+    shard: ShardId,
+    position: ReplayPosition,
+    durable_lsn: Lsn,
+    discarded_lsn: Lsn,
+    pages: PageChanges,
+}
+
+#[derive(Debug)]
+struct Shard {
+    timelines: BTreeSet<TimelineId>,
+    paused_timelines: BTreeSet<TimelineId>,
+    /// Their changes were freed without a checkpoint, and they stay paused until the next manifest.
+    discarded_timelines: BTreeSet<TimelineId>,
+    /// Since when the shard has needed a checkpoint without getting a manifest.
+    wait_start_time: Option<Instant>,
+    cancellation: Option<Cancellation>,
+    memory_bytes: usize,
+    /// The checkpoint that is being written.
+    pending: Option<Arc<Checkpoint>>,
+    schedule: Schedule,
+    /// Whether another server's checkpoints free the deltas. Then `pending` is `None`.
+    is_followed: bool,
+    is_owner_silent: bool,
+}
+
+/// Applies log chunks to page deltas, and decides when to checkpoint and which streams to pause.
+///
+/// Methods that take a shard panic unless it was added.
+#[derive(Debug)]
+pub struct Replay {
+    settings: ReplaySettings,
+    timelines: FxHashMap<TimelineId, Timeline>,
+    shards: FxHashMap<ShardId, Shard>,
+    memory: MemoryUsage,
+    pool: BufferPool,
+    deferrals: FxHashMap<TimelineId, Deferral>,
+    deferral_count: u64,
+}
+
+const SHARD_INVARIANT: &str = "the shard was added";
+const TIMELINE_INVARIANT: &str = "a shard lists only added timelines";
+
+impl Replay {
+    /// Creates a state without shards.
+    pub fn new(settings: ReplaySettings) -> Self {
+        Self {
+            settings,
+            timelines: FxHashMap::default(),
+            shards: FxHashMap::default(),
+            deferrals: FxHashMap::default(),
+            deferral_count: 0,
+            pool: BufferPool::new(settings.memory_limit_bytes / POOL_DIVISOR),
+            memory: MemoryUsage {
+                limit_bytes: settings.memory_limit_bytes,
+                ..MemoryUsage::default()
+            },
+        }
+    }
+
+    /// Adds an owned shard that is not present, without timelines.
+    pub fn add_shard(&mut self, now: Instant, shard: ShardId) {
+        let jitter_seed = self.settings.jitter_seed ^ u64::from(shard.0);
+        let state = Shard {
+            timelines: BTreeSet::new(),
+            paused_timelines: BTreeSet::new(),
+            discarded_timelines: BTreeSet::new(),
+            wait_start_time: None,
+            cancellation: None,
+            memory_bytes: 0,
+            pending: None,
+            schedule: Schedule::new(now, self.settings.checkpoint_interval, jitter_seed),
+            is_followed: false,
+            is_owner_silent: false,
+        };
+        assert!(self.shards.insert(shard, state).is_none());
+    }
+
+    /// Discards a shard and returns its timelines.
+    pub fn remove_shard(&mut self, shard: ShardId) -> BTreeSet<TimelineId> {
+        self.set_followed(shard, false);
+        let shard = self.shards.remove(&shard).expect(SHARD_INVARIANT);
+        self.memory.total_bytes -= shard.memory_bytes;
+        for timeline in &shard.timelines {
+            self.timelines.remove(timeline);
+            self.deferrals.remove(timeline);
+        }
+        shard.timelines
+    }
+
+    /// Adds a timeline that is not present. The log below `position` is durable.
+    pub fn add_timeline(&mut self, shard: ShardId, position: ReplayPosition) {
+        let (timeline, durable_lsn) = (position.timeline, position.lsn);
+        self.shards
+            .get_mut(&shard)
+            .expect(SHARD_INVARIANT)
+            .timelines
+            .insert(timeline);
+        let state = Timeline {
+            shard,
+            position,
+            durable_lsn,
+            ..Timeline::default()
+        };
+        assert!(self.timelines.insert(timeline, state).is_none());
+    }
+
+    /// Drops a timeline, from the next checkpoint too. Returns whether it was present.
+    pub fn delete_timeline(&mut self, timeline: TimelineId) -> bool {
+        let Some(state) = self.timelines.remove(&timeline) else {
+            return false;
+        };
+        let shard = self.shards.get_mut(&state.shard).expect(SHARD_INVARIANT);
+        shard.timelines.remove(&timeline);
+        shard.paused_timelines.remove(&timeline);
+        self.deferrals.remove(&timeline);
+        shard.schedule.record_change();
+        self.memory
+            .record_change(shard, state.pages.get_memory_bytes(), 0);
+        true
+    }
+
+    /// Records that the last checkpoint of `shard` has a timeline that was deleted before the claim.
+    pub fn record_deletion(&mut self, shard: ShardId) {
+        self.shards
+            .get_mut(&shard)
+            .expect(SHARD_INVARIANT)
+            .schedule
+            .record_change();
+    }
+
+    /// Starts loading the state that `chunks` change into the processor's cache.
+    pub fn prefetch_timelines(&self, chunks: &[Chunk]) {
+        let timelines = chunks
+            .iter()
+            .filter_map(|chunk| self.timelines.get(&chunk.timeline));
+        timelines.clone().for_each(prefetch_object);
+        timelines.for_each(|timeline| timeline.pages.prefetch_buffer());
+    }
+
+    /// Applies the records that end in `chunk`, unless the memory limit is exceeded.
+    ///
+    /// # Panics
+    /// Unless the chunk starts at the applied LSN of an added timeline.
+    pub fn apply_chunk(&mut self, chunk: &Chunk) -> ApplyOutcome {
+        if let Some(outcome) = self.defer_chunk(chunk) {
+            return outcome;
+        }
+        let timeline = self
+            .timelines
+            .get_mut(&chunk.timeline)
+            .expect("the timeline was added");
+        assert_eq!(
+            chunk.lsn, timeline.position.lsn,
+            "gap in timeline {}",
+            chunk.timeline
+        );
+        let mut record_count = 0;
+        let end_lsn = chunk.lsn + chunk.data.len() as u64;
+        let previous_bytes = timeline.pages.get_memory_bytes();
+        let skipped_bytes = timeline
+            .position
+            .decoder
+            .decode_chunk(&chunk.data, |record, _| {
+                record_count += 1;
+                if let Record::Update {
+                    page_number,
+                    offset,
+                    data,
+                } = record
+                {
+                    timeline.pages.push_pooled_patch(
+                        &mut self.pool,
+                        page_number,
+                        offset,
+                        data,
+                        end_lsn,
+                    );
+                }
+            });
+        timeline.position.lsn = end_lsn;
+        timeline.position.term = chunk.term;
+        let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
+        shard.schedule.record_change();
+        let memory_bytes = timeline.pages.get_memory_bytes();
+        self.memory
+            .record_change(shard, previous_bytes, memory_bytes);
+        let must_pause = memory_bytes
+            > self
+                .memory
+                .compute_timeline_limit(shard, self.timelines.len())
+            && shard.paused_timelines.insert(chunk.timeline);
+        ApplyOutcome {
+            record_count,
+            skipped_bytes,
+            must_pause,
+            is_deferred: false,
+        }
+    }
+
+    /// Returns, without copying them, the changes of `shard` since its committed checkpoint.
+    pub(super) fn freeze_changes(&mut self, shard: ShardId) -> Checkpoint {
+        let timelines = self.shards[&shard].timelines.iter().map(|id| {
+            let timeline = self.timelines.get_mut(id).expect(TIMELINE_INVARIANT);
+            timeline.pages.freeze_layer(timeline.position.lsn);
+            TimelineCheckpoint {
+                position: timeline.position.clone(),
+                pages: timeline.pages.share_frozen_layers(),
+            }
+        });
+        Checkpoint {
+            timelines: timelines.collect(),
+        }
+    }
+
+    /// Returns whether `timeline` was paused.
+    pub(super) fn clear_pause(&mut self, timeline: TimelineId) -> bool {
+        self.deferrals.remove(&timeline);
+        let shard = self.shards.get_mut(&self.timelines[&timeline].shard);
+        (shard.expect(SHARD_INVARIANT).paused_timelines).remove(&timeline)
+    }
+
+    pub(super) fn get_position(&self, timeline: TimelineId) -> &ReplayPosition {
+        &self.timelines[&timeline].position
+    }
+
+    pub(super) fn list_timelines(&self, shard: ShardId) -> Vec<TimelineId> {
+        self.shards[&shard].timelines.iter().copied().collect()
+    }
+
+    /// Asks for a checkpoint of all that is applied to `shard` now.
+    pub(super) fn request_checkpoint(&mut self, shard: ShardId) -> CheckpointTicket {
+        self.shards
+            .get_mut(&shard)
+            .expect(SHARD_INVARIANT)
+            .schedule
+            .request_checkpoint()
+    }
+
+    /// Returns whether the checkpoint that `ticket` requested is committed.
+    pub(super) fn is_committed(&self, shard: ShardId, ticket: CheckpointTicket) -> bool {
+        self.shards[&shard].schedule.is_committed(ticket)
+    }
+
+    /// Starts a checkpoint of shard `id` if one is due.
+    /// `needs_checkpoint` tells whether a log node of a timeline is short of disk space.
+    pub fn poll_checkpoint(
+        &mut self,
+        now: Instant,
+        id: ShardId,
+        needs_checkpoint: impl Fn(TimelineId) -> bool,
+    ) -> Option<Arc<Checkpoint>> {
+        let size_threshold = self.get_size_threshold();
+        let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
+        let is_full = shard.memory_bytes >= size_threshold || !shard.paused_timelines.is_empty();
+        let is_needed_by_log_node = || {
+            shard.timelines.iter().any(|id| {
+                needs_checkpoint(*id)
+                    && self.timelines[id].position.lsn > self.timelines[id].durable_lsn
+            })
+        };
+        if !shard
+            .schedule
+            .try_start(now, is_full, is_needed_by_log_node)
+        {
+            return None;
+        }
+        let checkpoint = Arc::new(self.freeze_changes(id));
+        self.shards.get_mut(&id).expect(SHARD_INVARIANT).pending = Some(checkpoint.clone());
+        Some(checkpoint)
+    }
+
+    /// From a quarter of the memory that followed shards leave, the larger shards are checkpointed
+    /// whatever their size, so that no stream is paused while the object store keeps up.
+    fn get_size_threshold(&self) -> usize {
+        let ReplaySettings {
+            checkpoint_bytes,
+            memory_limit_bytes,
+            ..
+        } = self.settings;
+        let owned_bytes = self.memory.total_bytes - self.memory.followed_bytes;
+        if owned_bytes < (memory_limit_bytes.saturating_sub(self.memory.followed_bytes) / 4).max(1)
+        {
+            return checkpoint_bytes;
+        }
+        let owned_shards = self.shards.values().filter(|shard| !shard.is_followed);
+        checkpoint_bytes.min(owned_bytes / owned_shards.count())
+    }
+
+    /// Records that the manifest of the started checkpoint is committed, and returns that
+    /// checkpoint, whose pages are no longer valid. Only its positions may be reported as durable.
+    pub fn handle_commit(&mut self, shard: ShardId) -> Arc<Checkpoint> {
+        self.record_manifest(shard);
+        let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
+        let mut checkpoint = shard.pending.take().expect("a checkpoint was started");
+        shard.schedule.record_commit();
+        for TimelineCheckpoint { position, .. } in &checkpoint.timelines {
+            self.update_timeline(position.timeline, |timeline, pool| {
+                timeline.durable_lsn = position.lsn;
+                timeline.pages.discard_changes(pool, position.lsn);
+            });
+        }
+        for entry in Arc::get_mut(&mut checkpoint)
+            .into_iter()
+            .flat_map(|unshared| &mut unshared.timelines)
+        {
+            entry
+                .pages
+                .recycle_buffers(&mut self.pool, entry.position.lsn);
+        }
+        checkpoint
+    }
+
+    /// Returns the changes to a page since the last committed checkpoint.
+    pub fn get_recent_page(&self, timeline: TimelineId, page_number: u32) -> Option<RecentPage> {
+        let state = self.timelines.get(&timeline)?;
+        let mut delta = Vec::new();
+        state.pages.copy_delta(page_number, &mut delta);
+        Some(RecentPage {
+            delta,
+            lsn: state.position.lsn,
+            durable_lsn: state.durable_lsn,
+            discarded_lsn: state.discarded_lsn,
+        })
+    }
+
+    /// Returns the end of the applied bytes, or `None` if the timeline is not present.
+    pub fn get_applied_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        Some(self.timelines.get(&timeline)?.position.lsn)
+    }
+
+    /// Returns the shard and the applied LSN of `timeline`, several times faster than the catalog would.
+    pub(super) fn find_progress(&self, timeline: TimelineId) -> Option<(ShardId, Lsn)> {
+        let state = self.timelines.get(&timeline)?;
+        Some((state.shard, state.position.lsn))
+    }
+
+    pub(super) fn get_durable_lsn(&self, timeline: TimelineId) -> Lsn {
+        self.timelines[&timeline].durable_lsn
+    }
+
+    /// Returns the memory of the deltas that are not in a committed checkpoint.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory.total_bytes
+    }
+
+    /// Returns the number of timelines in followed shards, or in the others.
+    pub fn get_timeline_count(&self, is_followed: bool) -> usize {
+        (self
+            .shards
+            .values()
+            .filter(|shard| shard.is_followed == is_followed))
+        .map(|shard| shard.timelines.len())
+        .sum()
+    }
+
+    /// Returns the number of paused timelines in followed shards, or in the others.
+    pub fn get_paused_count(&self, is_followed: bool) -> usize {
+        (self
+            .shards
+            .values()
+            .filter(|shard| shard.is_followed == is_followed))
+        .map(|shard| shard.paused_timelines.len())
+        .sum()
+    }
+
+    /// Returns the age of the oldest checkpoint that has started and is not committed.
+    pub fn get_pending_duration(&self, now: Instant) -> Duration {
+        let start_times = self
+            .shards
+            .values()
+            .filter_map(|shard| shard.schedule.get_pending_start_time());
+        now - start_times.min().unwrap_or(now)
+    }
+
+    /// Returns whether checkpoints are so slow that the server must receive no more shards.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.get_pending_duration(now) >= STALL_TIMEOUT
+            || (self.shards.values()).any(|shard| !shard.discarded_timelines.is_empty())
+    }
+}

@@ -1,0 +1,166 @@
+//! The checkpoints of claimed shards.
+
+use std::time::Duration;
+
+use walbroker_core::ShardId;
+
+use super::{CheckpointView, Role, ShardCommand, ShardTable, Slot};
+use crate::replay::CheckpointTicket;
+use crate::{Checkpoint, PageServerEvent};
+
+/// A checkpoint that is pending for longer may have met an outage, which must slow no writer.
+const MAX_BACKPRESSURE_DURATION: Duration = Duration::from_secs(3);
+
+/// A caller's wait for a checkpoint: the claim under which it was requested, and its ticket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CheckpointRequest(Option<(u64, CheckpointTicket)>);
+
+/// The state of a [`CheckpointRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckpointStatus {
+    Pending,
+    Committed,
+    /// This server neither holds the claim, nor has replayed the shard and is about to claim it.
+    NotOwner,
+}
+
+impl<V: CheckpointView> ShardTable<V> {
+    /// Requests a checkpoint of all that has been applied to `shard` by the first call. That includes
+    /// discarded changes, so it waits until they are replayed.
+    pub fn poll_checkpoint_request(
+        &mut self,
+        shard: ShardId,
+        request: &mut CheckpointRequest,
+    ) -> CheckpointStatus {
+        // A discard ends the claim, so none has followed a ticket of the current one.
+        if let Some(claim) = self.slots.get(&shard).and_then(Slot::get_claim)
+            && request.0.is_none_or(|(requested, _)| requested != claim)
+            && self.replay.has_unreplayed_changes(shard)
+        {
+            return CheckpointStatus::Pending;
+        }
+        self.poll_applied_checkpoint(shard, request)
+    }
+
+    /// Requests a checkpoint of all that is applied to `shard` at the first call under a claim.
+    fn poll_applied_checkpoint(
+        &mut self,
+        shard: ShardId,
+        request: &mut CheckpointRequest,
+    ) -> CheckpointStatus {
+        let Some(claim) = self.slots.get(&shard).and_then(Slot::get_claim) else {
+            return match self.get_role(shard) {
+                Some(Role::Owner) if self.get_view(shard).is_some() => CheckpointStatus::Pending,
+                _ => CheckpointStatus::NotOwner,
+            };
+        };
+        request
+            .0
+            .take_if(|(requested_claim, _)| *requested_claim != claim);
+        let (_, ticket) =
+            *(request.0).get_or_insert_with(|| (claim, self.replay.request_checkpoint(shard)));
+        self.start_due_checkpoint(shard);
+        match self.replay.is_committed(shard, ticket) {
+            true => CheckpointStatus::Committed,
+            false => CheckpointStatus::Pending,
+        }
+    }
+
+    /// Requests one last checkpoint of each claimed shard that is still assigned here, and returns
+    /// whether all are committed. A successor requests its own, which an earlier one would only delay.
+    pub fn advance_final_checkpoints(&mut self) -> bool {
+        let mut are_committed = true;
+        for (shard, _) in Vec::from_iter(self.iter_served_shards(true)) {
+            if self.get_role(shard) == Some(Role::Owner) {
+                let mut request = self.slots[&shard].final_checkpoint;
+                are_committed &= self.poll_applied_checkpoint(shard, &mut request)
+                    == CheckpointStatus::Committed;
+                self.get_slot_mut(shard).final_checkpoint = request;
+            }
+        }
+        are_committed
+    }
+
+    /// Returns the view of `shard` and every change since, which a follower keeps in its cache when a
+    /// later view frees them.
+    pub fn freeze_changes(&mut self, shard: ShardId) -> Option<(V, Checkpoint)> {
+        Some((
+            self.get_view(shard)?.clone(),
+            self.replay.freeze_changes(shard),
+        ))
+    }
+
+    pub(super) fn start_due_checkpoint(&mut self, shard: ShardId) {
+        let requesters = &self.checkpoint_requesters;
+        let needs_checkpoint = |timeline| {
+            !requesters.is_empty()
+                && self.catalog.get_timeline(timeline).is_some_and(|spec| {
+                    (spec.membership.iter_nodes()).any(|node| requesters.contains(&node))
+                })
+        };
+        if let Some(checkpoint) = (self.replay).poll_checkpoint(self.now, shard, needs_checkpoint) {
+            self.commands.push(ShardCommand::WriteCheckpoint {
+                shard,
+                checkpoint,
+                catalog_version: self.catalog.get_version(),
+            });
+        }
+    }
+
+    /// Slows the writers while they are faster than working checkpoints, so that an owned timeline is paused.
+    pub(super) fn apply_backpressure(&mut self) {
+        if self.replay.get_paused_count(false) > 0
+            && self.replay.get_pending_duration(self.now) < MAX_BACKPRESSURE_DURATION
+        {
+            self.commands.push(ShardCommand::SignalBacklog);
+        }
+    }
+
+    pub(super) fn handle_commit(&mut self, shard: ShardId, claim: u64, view: V) {
+        let checkpoint = self.replay.handle_commit(shard);
+        let positions: Vec<_> = (checkpoint.timelines.iter())
+            .map(|entry| (entry.position.timeline, entry.position.lsn))
+            .collect();
+        let event = PageServerEvent::CheckpointCommitted {
+            shard,
+            claim,
+            manifest: view.get_manifest_number(),
+            positions,
+        };
+        (self.commands).extend([
+            ShardCommand::RecordEvent(event),
+            ShardCommand::FreeCheckpoint(checkpoint),
+        ]);
+        self.update_view(shard, view);
+        self.report_durable(shard);
+        self.resume_streams();
+    }
+
+    /// Reports the positions of the verified manifest. The event log must record their checkpoint before
+    /// they permit a trim, and a lost claim discards that event, so the report waits for it.
+    pub(super) fn report_durable(&mut self, shard: ShardId) {
+        let Some(view) = &self.slots[&shard].verified_view else {
+            return;
+        };
+        let iter_positions = || {
+            view.iter_positions()
+                .filter(|position| self.replay.get_applied_lsn(position.timeline).is_some())
+        };
+        if iter_positions()
+            .all(|position| position.lsn <= self.replay.get_durable_lsn(position.timeline))
+        {
+            let reports = iter_positions()
+                .map(|position| ShardCommand::ReportDurable(position.timeline, position.lsn));
+            self.commands.extend(reports);
+            self.get_slot_mut(shard).verified_view = None;
+        }
+    }
+
+    /// The events of a checkpoint and of a compaction can overtake each other.
+    pub(super) fn update_view(&mut self, shard: ShardId, view: V) {
+        let current = &mut self.get_slot_mut(shard).view;
+        if Some(view.get_manifest_number()) > current.as_ref().map(V::get_manifest_number) {
+            *current = Some(view);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Keeps the replayed timelines and their streams consistent with each shard's view and claim.
+
+use std::sync::Arc;
+
+use walbroker_catalog::{Catalog, ConsumerSpec, TimelineSpec};
+use walbroker_core::{Instant, ShardId, StreamEpoch, TimelineId};
+
+use super::{CheckpointView, ShardCommand, ShardTable};
+use crate::ReplayPosition;
+
+impl<V: CheckpointView> ShardTable<V> {
+    /// Handles a log node's report of a higher claim, which shows that the next manifest exists.
+    pub fn handle_fenced_stream(&mut self, now: Instant, timeline: TimelineId) {
+        self.now = now;
+        let Some(ConsumerSpec::Shard(shard)) = self
+            .catalog
+            .get_timeline(timeline)
+            .map(|spec| spec.consumer)
+        else {
+            return;
+        };
+        if self.get_view(shard).is_none() {
+            return;
+        }
+        match self.slots[&shard].get_claim() {
+            Some(_) => self.lose_claim(shard),
+            None => self.change_claim(timeline, None),
+        }
+    }
+
+    /// Makes `view` the base of a shard without a claim, which frees the deltas that it covers.
+    pub(super) fn adopt_view(&mut self, shard: ShardId, view: V) {
+        self.apply_shard_timelines(shard);
+        let catalog = self.catalog.clone();
+        match self.get_slot_mut(shard).view.replace(view.clone()) {
+            None => {
+                self.replay.add_shard(self.now, shard);
+                self.replay.set_followed(shard, true);
+                for spec in list_shard_timelines(&catalog, shard, &view) {
+                    self.add_timeline(spec);
+                }
+            }
+            Some(previous) => {
+                assert!(view.get_manifest_number() >= previous.get_manifest_number());
+                if view.get_manifest_number() > previous.get_manifest_number() {
+                    self.replay.record_manifest(shard);
+                }
+                for timeline in self.replay.list_timelines(shard) {
+                    // The lookup costs more than the rest, and few timelines need it.
+                    let get_spec = || catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
+                    let position = (view.find_position(timeline).cloned())
+                        .unwrap_or_else(|| find_start_position(&view, get_spec()));
+                    if self.replay.adopt_position(position) {
+                        self.replay.clear_pause(timeline);
+                        self.start_stream(get_spec(), None);
+                    }
+                }
+                self.resume_streams();
+            }
+        }
+    }
+
+    /// Starts replaying a timeline, unless it is started or its shard is not loaded.
+    pub(super) fn add_timeline(&mut self, spec: &TimelineSpec) {
+        if let ConsumerSpec::Shard(shard) = spec.consumer
+            && let Some(view) = self.get_view(shard)
+            && self.replay.get_applied_lsn(spec.id).is_none()
+        {
+            (self.replay).add_timeline(shard, find_start_position(view, spec));
+            self.start_stream(spec, self.slots[&shard].get_claim());
+        }
+    }
+
+    /// Streams a timeline from its applied LSN.
+    fn start_stream(&mut self, spec: &TimelineSpec, claim: Option<u64>) {
+        let position = self.replay.get_position(spec.id);
+        self.commands.push(ShardCommand::StartStream {
+            spec: *spec,
+            claim: claim.unwrap_or(StreamEpoch::FOLLOWER_CLAIM),
+            lsn: position.lsn,
+            term: position.term,
+        });
+        self.publish_claim(spec, claim);
+    }
+
+    /// Returns the stream of `timeline` to its applied LSN.
+    pub(super) fn restart_stream(&mut self, timeline: TimelineId) {
+        match (
+            self.catalog.get_timeline(timeline),
+            self.replay.find_progress(timeline),
+        ) {
+            (Some(&spec), Some((shard, _))) => {
+                self.start_stream(&spec, self.slots[&shard].get_claim())
+            }
+            // Its deletion is not applied yet, and a resumed stream would leave a gap.
+            _ => self.commands.push(ShardCommand::StopStream(timeline)),
+        }
+    }
+
+    /// Continues the stream of `timeline` with `claim`, or as a follower, unless it is deleted.
+    pub(super) fn change_claim(&mut self, timeline: TimelineId, claim: Option<u64>) {
+        let Some(&spec) = self.catalog.get_timeline(timeline) else {
+            return;
+        };
+        let number = claim.unwrap_or(StreamEpoch::FOLLOWER_CLAIM);
+        self.commands.push(ShardCommand::ChangeClaim(spec, number));
+        // Owned timelines have a higher limit, which the next chunk applies.
+        if claim.is_some() && self.replay.clear_pause(timeline) {
+            self.commands.push(ShardCommand::SetPaused(timeline, false));
+        }
+        self.publish_claim(&spec, claim);
+    }
+
+    /// The holder of a claim reports even a timeline that no verified manifest covers yet.
+    fn publish_claim(&mut self, spec: &TimelineSpec, claim: Option<u64>) {
+        if claim.is_some() {
+            self.commands
+                .push(ShardCommand::ReportDurable(spec.id, spec.start_lsn));
+        }
+    }
+
+    /// Frees the changes of the largest timeline if stalled checkpoints leave no memory for the others. A
+    /// pending checkpoint holds them too, so the claim ends. The shard is followed until a new one succeeds.
+    pub(super) fn discard_largest_timeline(&mut self) {
+        let Some((shard, timeline)) = self.replay.poll_discard(self.now) else {
+            return;
+        };
+        let Some(&spec) = self.catalog.get_timeline(timeline) else {
+            return self.apply_timeline(timeline);
+        };
+        if self.slots[&shard].get_claim().is_some() {
+            self.lose_claim(shard);
+        }
+        let view = self.get_view(shard).expect("a replayed shard has a view");
+        let changes = (self.replay).discard_timeline(find_start_position(view, &spec));
+        self.start_stream(&spec, None);
+        self.commands.extend([
+            ShardCommand::SetPaused(timeline, true),
+            ShardCommand::FreeCheckpoint(Arc::new(changes)),
+        ]);
+    }
+
+    pub(super) fn resume_streams(&mut self) {
+        let timelines = self.replay.take_resumable_timelines().into_iter();
+        (self.commands).extend(timelines.map(|timeline| ShardCommand::SetPaused(timeline, false)));
+    }
+}
+
+const TIMELINE_INVARIANT: &str = "every replayed timeline is in the catalog";
+
+fn find_start_position(view: &impl CheckpointView, spec: &TimelineSpec) -> ReplayPosition {
+    view.find_position(spec.id)
+        .cloned()
+        .unwrap_or(ReplayPosition {
+            timeline: spec.id,
+            lsn: spec.start_lsn,
+            ..ReplayPosition::default()
+        })
+}
+
+/// A scan of 200,000 timelines blocks the event loop for milliseconds, so it happens only if the
+/// checkpoint lacks a timeline.
+fn list_shard_timelines<'a>(
+    catalog: &'a Catalog,
+    shard: ShardId,
+    view: &impl CheckpointView,
+) -> Vec<&'a TimelineSpec> {
+    let specs: Vec<_> = view
+        .iter_positions()
+        .filter_map(|position| catalog.get_timeline(position.timeline))
+        .collect();
+    if specs.len() == catalog.get_shard_timeline_count(shard) {
+        return specs;
+    }
+    catalog
+        .iter_timelines()
+        .filter(|spec| spec.consumer == ConsumerSpec::Shard(shard))
+        .collect()
+}

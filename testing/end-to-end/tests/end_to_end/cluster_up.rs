@@ -1,0 +1,132 @@
+//! `cluster up`: resuming, supervision, and leaving no process behind.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::{Pid, kill_process};
+use walbroker_local_cluster::{ChildProcess, Signal, compute_shared_cache_bytes};
+
+use crate::support::{
+    TIMEOUT, acquire_cluster_permit, build_command, expect_failure, expect_success, wait_until,
+};
+
+/// Returns the supervisor and the process ids of its nodes, once the cluster is ready.
+fn start_cluster(directory: &Path, flags: &[&str]) -> (ChildProcess, Vec<i32>) {
+    let mut command = build_command(directory, &["cluster", "up", "--json"]);
+    command.args(flags).stdout(Stdio::piped());
+    let mut supervisor =
+        ChildProcess::spawn_with_stdio(command, &directory.join("up.log")).unwrap();
+    let line = BufReader::new(supervisor.get_child_mut().stdout.take().unwrap())
+        .lines()
+        .next();
+    let line = line.unwrap_or_else(|| panic!("{}", supervisor.read_log_tail().unwrap()));
+    let description: serde_json::Value = serde_json::from_str(&line.unwrap()).unwrap();
+    let nodes = description["nodes"].as_array().unwrap();
+    (
+        supervisor,
+        nodes
+            .iter()
+            .map(|node| node["pid"].as_i64().unwrap() as i32)
+            .collect(),
+    )
+}
+
+/// A zombie, which an orphan remains until it is reaped, has no executable.
+fn is_running(pid: &i32) -> bool {
+    std::fs::read_link(format!("/proc/{pid}/exe")).is_ok()
+}
+
+#[tokio::test]
+async fn cluster_resumes_with_its_data_after_ctrl_c_and_after_a_kill() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let create_command = |arguments: &[&str]| build_command(directory.path(), arguments);
+    let run_command = async |arguments: &[&str]| {
+        String::from_utf8(expect_success(create_command(arguments), b"").await).unwrap()
+    };
+
+    let (mut supervisor, pids) = start_cluster(directory.path(), &["--log-nodes=4"]);
+    assert!(pids.iter().all(is_running));
+    expect_failure(create_command(&["cluster", "up"]), "already running").await;
+    let output = run_command(&["timeline", "create"]).await;
+    let timeline = output.trim();
+    run_command(&["page", "write", timeline, "0", "first"]).await;
+    supervisor.send_signal(Signal::INT).unwrap();
+    let status = tokio::time::timeout(TIMEOUT, supervisor.wait_for_exit())
+        .await
+        .unwrap()
+        .unwrap();
+    assert!(status.success(), "{}", supervisor.read_log_tail().unwrap());
+    assert!(!pids.iter().any(is_running));
+
+    expect_failure(
+        create_command(&["cluster", "up", "--log-nodes=3"]),
+        "below the cluster's 4",
+    )
+    .await;
+    expect_failure(
+        create_command(&["cluster", "up", "--store=other"]),
+        "--store differs",
+    )
+    .await;
+    // An explicit store takes nothing from the local cluster's profile.
+    expect_failure(create_command(&["status", "--store=other"]), "--broker").await;
+
+    let (mut supervisor, pids) = start_cluster(directory.path(), &[]);
+    assert_eq!(pids.len(), 6);
+    run_command(&["page", "write", timeline, "0", "second", "--offset=5"]).await;
+    supervisor.kill_process().unwrap();
+    wait_until("every node has exited", async || {
+        !pids.iter().any(is_running)
+    })
+    .await;
+
+    let (mut supervisor, pids) = start_cluster(directory.path(), &["--log-nodes=5"]);
+    assert_eq!(pids.len(), 7);
+    let page_server = Pid::from_raw(pids[6]).unwrap();
+    kill_process(page_server, Signal::KILL).unwrap();
+    let page = run_command(&["page", "get", timeline, "0", "--raw", "--timeout=90s"]).await;
+    assert_eq!(page.trim_end_matches('\0'), "firstsecond");
+    supervisor.send_signal(Signal::TERM).unwrap();
+    assert!(supervisor.wait_for_exit().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn page_servers_share_one_default_cache_unless_its_size_is_set() {
+    let _permit = acquire_cluster_permit().await;
+    let shared_flag = format!("--cache-size={}B", compute_shared_cache_bytes(2));
+    for (flag, expected) in [
+        ("--racks=3", shared_flag.as_str()),
+        ("--page-server-flag=--cache-size=2MiB", "--cache-size=2MiB"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut supervisor, pids) = start_cluster(directory.path(), &["--page-servers=2", flag]);
+        let read_arguments = |pid| std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+        let arguments = String::from_iter(pids.iter().map(read_arguments));
+        let cache_flags = arguments
+            .split('\0')
+            .filter(|argument| argument.starts_with("--cache-size"));
+        assert_eq!(Vec::from_iter(cache_flags), [expected; 2]);
+        supervisor.send_signal(Signal::INT).unwrap();
+        supervisor.wait_for_exit().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn cluster_resumes_without_its_removed_nodes() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    for node_count in [7, 5] {
+        let (mut supervisor, pids) =
+            start_cluster(directory.path(), &["--log-nodes=4", "--page-servers=2"]);
+        assert_eq!(pids.len(), node_count);
+        expect_success(
+            build_command(directory.path(), &["node", "remove", "1", "1001"]),
+            b"",
+        )
+        .await;
+        supervisor.send_signal(Signal::INT).unwrap();
+        assert!(supervisor.wait_for_exit().await.unwrap().success());
+    }
+}

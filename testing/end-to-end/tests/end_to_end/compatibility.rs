@@ -1,0 +1,377 @@
+//! Every release opens the data directories and the object store of the earlier ones.
+//!
+//! `tests/fixtures/VERSION.tar.gz` holds a stopped cluster's `data/` and `store/`, and each
+//! timeline's log and pages in `expected/`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use walbroker_catalog::{CatalogScope, ConsumerSpec, NodeRegistration, TimelineRequest};
+use walbroker_client::{Client, PageReader, TimelineWriter};
+use walbroker_core::progress::Progress;
+use walbroker_core::{CatalogVersion, Lsn, NodeId, TimelineId};
+use walbroker_local_cluster::{FIRST_PAGE_SERVER_ID, NodeName};
+use walbroker_page_core::{PAGE_SIZE, Record};
+use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError, StoreSettings};
+
+use crate::support::{TIMEOUT, TestCluster, expect_success, wait_until};
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const LOG_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const SEGMENT_BYTES: u64 = 8 << 10;
+const PAGE_COUNT: usize = 2;
+
+async fn create_cluster() -> (TestCluster, PathBuf) {
+    let cluster = TestCluster::create(|settings| {
+        settings.store = None;
+        settings.log_node_arguments = vec!["--disk-budget=32MiB".into()];
+        settings.page_server_arguments = vec!["--checkpoint-interval=1s".into()];
+    })
+    .await;
+    let directory = cluster.get_settings().directory.clone();
+    (cluster, directory)
+}
+
+async fn run_tar(directory: &Path, arguments: &[&str]) {
+    let mut command = Command::new("tar");
+    command.current_dir(directory).args(arguments);
+    expect_success(command, b"").await;
+}
+
+fn list_files(directory: PathBuf) -> Vec<PathBuf> {
+    let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
+    entries
+        .filter(|entry| entry.file_type().is_file())
+        .map(walkdir::DirEntry::into_path)
+        .collect()
+}
+
+async fn wait_for_replicas(
+    client: &Client,
+    timeline: TimelineId,
+    description: &str,
+    condition: impl Fn(Progress) -> bool,
+) {
+    for node in LOG_NODES {
+        wait_until(
+            &format!("timeline {timeline} is {description} on node {node}"),
+            async || {
+                let state = client.get_reader().get_replica_state(node, timeline).await;
+                state.is_ok_and(|state| condition(state.progress))
+            },
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn data_of_every_release_is_readable() {
+    let archives = list_files(FIXTURE_DIRECTORY.into());
+    assert!(!archives.is_empty());
+    for archive in archives {
+        let (mut cluster, directory) = create_cluster().await;
+        fs::remove_dir_all(directory.join("store")).unwrap();
+        run_tar(&directory, &["-xzf", archive.to_str().unwrap()]).await;
+        let catalog = (cluster.connect_client().await.get_catalog_client()).get_catalog();
+        assert_eq!(
+            2 * catalog.get_timeline_count(),
+            list_files(directory.join("expected")).len()
+        );
+        verify_catalog_cache(&cluster, catalog.get_version()).await;
+        register_addresses(&cluster).await;
+        cluster.start_nodes().await.unwrap();
+        let client = cluster.connect_client().await;
+        for spec in catalog.iter_timelines() {
+            verify_timeline(&client, &directory, spec.id).await;
+        }
+        wait_until("the tail objects are deleted", async || {
+            list_files(directory.join("store/tails")).is_empty()
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn restored_store_is_recovered_from_disks_that_only_the_previous_release_has_used() {
+    let (mut cluster, directory) = create_cluster().await;
+    fs::remove_dir_all(directory.join("store")).unwrap();
+    let archive = format!("{FIXTURE_DIRECTORY}/0.4.0.tar.gz");
+    run_tar(&directory, &["-xzf", &archive]).await;
+    let catalog = (cluster.connect_client().await.get_catalog_client()).get_catalog();
+    // The backup ends at the catalog's snapshot, which precedes the second timeline.
+    let snapshot = list_files(directory.join("store/catalog/snapshots-v2")).remove(0);
+    for batch in list_files(directory.join("store/catalog/batches")) {
+        if batch.file_name() > snapshot.file_name() {
+            fs::remove_file(batch).unwrap();
+        }
+    }
+    fs::remove_dir_all(directory.join("store/probes")).unwrap();
+    let restored = (cluster.connect_client().await.get_catalog_client()).get_catalog();
+    assert!(restored.get_timeline(2.into()).is_none());
+
+    for node in LOG_NODES.repeat(2) {
+        let mut command = cluster.get_node(NodeName::LogNode(node)).build_command();
+        command.arg("--recover-store");
+        expect_success(command, b"").await;
+    }
+    register_addresses(&cluster).await;
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    for spec in catalog.iter_timelines() {
+        verify_timeline(&client, &directory, spec.id).await;
+    }
+}
+
+/// A node replaces an unreadable cache from the store, so this opens one beside an empty store.
+/// The refusal of that store names the version that was decoded from the cache.
+async fn verify_catalog_cache(cluster: &TestCluster, expected_version: CatalogVersion) {
+    let store = StoreSettings::from_directory(cluster.get_directory().join("empty-store"));
+    let node = cluster.get_node(NodeName::LogNode(LOG_NODES[0]));
+    let directory = node.data_directory.join("catalog");
+    let scope = match directory.join("all.catalog").exists() {
+        true => CatalogScope::All,
+        false => CatalogScope::Node(LOG_NODES[0]),
+    };
+    let client = CatalogClient::open(RemoteStore::open(&store).unwrap(), scope, Some(directory));
+    let error = client.await.err().unwrap();
+    assert!(
+        matches!(error, StoreError::WrongStore { version, .. } if version == expected_version),
+        "{error}"
+    );
+}
+
+/// Replaces the archived addresses, whose ports may now belong to other processes. Those can be nodes
+/// of the same archive, so this client calls no node.
+async fn register_addresses(cluster: &TestCluster) {
+    let store = RemoteStore::open(&cluster.get_store_settings()).unwrap();
+    let catalog = (CatalogClient::open(store, CatalogScope::All, None).await).unwrap();
+    for node in cluster.iter_nodes() {
+        if let Some(id) = node.name.get_node_id() {
+            let registration = NodeRegistration {
+                id,
+                role: catalog.get_catalog().get_node(id).unwrap().role,
+                rack: node.rack.clone(),
+                address: node.address.to_string(),
+            };
+            catalog.register_node(registration).await.unwrap();
+        }
+    }
+}
+
+async fn verify_timeline(client: &Client, directory: &Path, timeline: TimelineId) {
+    let read_expected =
+        |extension| fs::read(directory.join(format!("expected/{timeline}.{extension}"))).unwrap();
+    let (mut log, pages) = (read_expected("log"), read_expected("pages"));
+    let (reader, end_lsn) = (client.get_reader(), Lsn(log.len() as u64));
+    wait_for_replicas(client, timeline, "complete", |progress| {
+        progress.is_verified && progress.commit_lsn == end_lsn
+    })
+    .await;
+    let data = reader.read_range(timeline, Lsn(0)..end_lsn).await.unwrap();
+    assert!(data == log, "the log of timeline {timeline} differs");
+    let page_reader = PageReader::new(
+        client.get_transport().clone(),
+        client.get_catalog_client().subscribe(),
+    );
+    for (expected, page_number) in pages.chunks(PAGE_SIZE).zip(0..) {
+        let page = page_reader.get_page(timeline, page_number, end_lsn, TIMEOUT);
+        assert!(
+            page.await.unwrap().data == expected,
+            "page {page_number} of timeline {timeline} differs"
+        );
+    }
+
+    // The next segment combines archived bytes with new ones, and is read back from the store.
+    let filler = Record::Filler {
+        data: &[0; SEGMENT_BYTES as usize],
+    };
+    filler.encode_into(&mut log).unwrap();
+    let writer = client.open_writer(timeline).await.unwrap();
+    writer
+        .append(log[end_lsn.0 as usize..].to_vec())
+        .await
+        .unwrap();
+    wait_for_replicas(client, timeline, "trimmed", |progress| {
+        progress.start_lsn > end_lsn
+    })
+    .await;
+    let data = reader.read_range(timeline, Lsn(0)..Lsn(log.len() as u64));
+    assert!(
+        data.await.unwrap() == log,
+        "the segments of timeline {timeline} differ"
+    );
+}
+
+struct TimelineModel {
+    id: TimelineId,
+    writer: TimelineWriter,
+    log: Vec<u8>,
+    pages: Vec<u8>,
+}
+
+impl TimelineModel {
+    async fn create(client: &Client, number: u128) -> Self {
+        let id = number.into();
+        let request = TimelineRequest {
+            segment_size: SEGMENT_BYTES.try_into().unwrap(),
+            ..TimelineRequest::new(id)
+        };
+        client
+            .get_catalog_client()
+            .create_timelines(&[request])
+            .await
+            .unwrap();
+        Self {
+            id,
+            writer: client.open_writer(id).await.unwrap(),
+            log: Vec::new(),
+            pages: vec![0; PAGE_COUNT * PAGE_SIZE],
+        }
+    }
+
+    async fn append_updates(&mut self, random: &mut SmallRng, record_count: usize) {
+        let start = self.log.len();
+        for _ in 0..record_count {
+            let data: [u8; 100] = random.random();
+            let page_number = random.random_range(0..PAGE_COUNT);
+            let offset = random.random_range(0..=PAGE_SIZE - data.len());
+            self.pages[page_number * PAGE_SIZE + offset..][..data.len()].copy_from_slice(&data);
+            let record = Record::Update {
+                page_number: page_number as u32,
+                offset: offset as u16,
+                data: &data,
+            };
+            record.encode_into(&mut self.log).unwrap();
+        }
+        self.writer
+            .append(self.log[start..].to_vec())
+            .await
+            .unwrap();
+    }
+}
+
+async fn force_catalog_snapshot(client: &Client, directory: &Path) {
+    let catalog = client.get_catalog_client();
+    for id in (1000u128..).map(TimelineId::from) {
+        if !list_files(directory.join("store/catalog/snapshots-v2")).is_empty() {
+            return;
+        }
+        catalog
+            .create_timelines(&[TimelineRequest::new(id)])
+            .await
+            .unwrap();
+        catalog.delete_timelines(&[id]).await.unwrap();
+    }
+}
+
+/// Fills the disks with a timeline that nothing checkpoints, until `wait` completes.
+async fn run_with_filler(
+    client: &Client,
+    directory: &Path,
+    mebibyte_count: u8,
+    wait: impl Future<Output = ()>,
+) {
+    let (catalog, id) = (
+        client.get_catalog_client(),
+        (100 + u128::from(mebibyte_count)).into(),
+    );
+    let request = TimelineRequest {
+        segment_size: (32 << 20).try_into().unwrap(),
+        consumer: Some(ConsumerSpec::External(NodeId(5000))),
+        ..TimelineRequest::new(id)
+    };
+    catalog.create_timelines(&[request]).await.unwrap();
+    let writer = client.open_writer(id).await.unwrap();
+    for _ in 0..mebibyte_count {
+        writer.append(vec![0; 1 << 20]).await.unwrap();
+    }
+    wait.await;
+    catalog.delete_timelines(&[id]).await.unwrap();
+    wait_until("the filler's space is freed", async || {
+        let files = list_files(directory.join("data"));
+        files
+            .iter()
+            .flat_map(fs::metadata)
+            .map(|file| file.len())
+            .sum::<u64>()
+            < 2 << 20
+    })
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "writes this version's fixture into the source tree"]
+async fn generate_fixture() {
+    let archive = format!("{FIXTURE_DIRECTORY}/{}.tar.gz", env!("CARGO_PKG_VERSION"));
+    assert!(
+        !Path::new(&archive).exists(),
+        "{archive} exists: delete it only if its version is unreleased"
+    );
+    let (mut cluster, directory) = create_cluster().await;
+    cluster.start_nodes().await.unwrap();
+    let (client, mut random) = (cluster.connect_client().await, SmallRng::seed_from_u64(1));
+    let first_model = TimelineModel::create(&client, 1).await;
+    force_catalog_snapshot(&client, &directory).await;
+    let mut models = [first_model, TimelineModel::create(&client, 2).await];
+
+    // Each log is, in LSN order, in a segment, a tail object, a run and a log file.
+    for model in &mut models {
+        model.append_updates(&mut random, 110).await;
+        let end_lsn = model.writer.get_commit_lsn();
+        wait_for_replicas(&client, model.id, "checkpointed", |progress| {
+            progress.page_durable_lsn == end_lsn
+        })
+        .await;
+    }
+    let offload = wait_until("every replica has offloaded its tail", async || {
+        let nodes = LOG_NODES.map(|node| cluster.get_node(NodeName::LogNode(node)));
+        let counts =
+            join_all(nodes.map(|node| node.fetch_metric("walbroker_log_node_offloads_total")))
+                .await;
+        counts
+            .into_iter()
+            .all(|count| count.unwrap() == models.len() as f64)
+    });
+    run_with_filler(&client, &directory, 17, offload).await;
+    for model in &mut models {
+        model.append_updates(&mut random, 10).await;
+    }
+    run_with_filler(&client, &directory, 2, async {}).await;
+    cluster
+        .stop_node(NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID)))
+        .await
+        .unwrap();
+    fs::create_dir(directory.join("expected")).unwrap();
+    for model in &mut models {
+        model.append_updates(&mut random, 10).await;
+        let path = directory.join(format!("expected/{}", model.id));
+        fs::write(path.with_extension("log"), &model.log).unwrap();
+        fs::write(path.with_extension("pages"), &model.pages).unwrap();
+    }
+    for node in cluster.iter_nodes_mut() {
+        node.kill_process().unwrap();
+    }
+
+    for (prefix, suffix) in [
+        ("data", ".run"),
+        ("data", ".log"),
+        ("data", ".catalog"),
+        ("store/segments", ""),
+        ("store/tails", ""),
+        ("store/checkpoints", ""),
+    ] {
+        let files = list_files(directory.join(prefix));
+        assert!(
+            files
+                .iter()
+                .any(|path| path.to_str().unwrap().ends_with(suffix)),
+            "no file matches {prefix}/**/*{suffix}"
+        );
+    }
+    fs::create_dir_all(FIXTURE_DIRECTORY).unwrap();
+    run_tar(&directory, &["-czf", &archive, "data", "store", "expected"]).await;
+}

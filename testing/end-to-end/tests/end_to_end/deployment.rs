@@ -1,0 +1,131 @@
+//! Node settings, and the example files in `deploy/`.
+
+use std::path::{Path, PathBuf};
+
+use walbroker_core::NodeId;
+use walbroker_local_cluster::{NodeName, fetch_text};
+
+use crate::support::{TestCluster, build_command, expect_failure, expect_success, wait_until};
+
+const LOG_NODE: NodeName = NodeName::LogNode(NodeId(1));
+const PAGE_SERVER: NodeName = NodeName::PageServer(NodeId(1001));
+
+fn get_example_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../deploy")
+        .join(name)
+}
+
+#[tokio::test]
+async fn example_configs_start_nodes_that_export_every_monitored_metric() {
+    let mut cluster = TestCluster::create(|settings| settings.use_tls = true).await;
+    // The cluster's flags override every address and path of the examples.
+    for node in cluster.iter_nodes_mut() {
+        let path = get_example_path(&format!("config/{}.toml", node.name.get_subcommand()));
+        node.arguments.extend(["--config".into(), path.into()]);
+        node.advertised_address = Some(node.address.to_string());
+    }
+    cluster
+        .get_node_mut(LOG_NODE)
+        .environment
+        .push(("WALBROKER_LOG_FORMAT".into(), "text".into()));
+    cluster.start_nodes().await.unwrap();
+
+    // The lag gauges are absent until the broker has scanned a reported timeline.
+    cluster.run_command(&["timeline", "create"]).await;
+    let broker_address = cluster.get_node(NodeName::Broker(1)).metrics_address;
+    wait_until("the broker exports the lag", async || {
+        let metrics = fetch_text(broker_address, "/metrics").await.unwrap();
+        metrics.contains("walbroker_fleet_lag_bytes{")
+    })
+    .await;
+    let mut metrics = String::new();
+    for node in cluster.iter_nodes() {
+        assert_eq!(
+            fetch_text(node.metrics_address, "/healthz").await.unwrap(),
+            "ok\n"
+        );
+        metrics += &fetch_text(node.metrics_address, "/metrics").await.unwrap();
+        let log = std::fs::read_to_string(&node.log_path).unwrap();
+        let is_json =
+            serde_json::from_str::<serde_json::Value>(log.lines().next().unwrap()).is_ok();
+        assert_eq!(is_json, node.name != LOG_NODE, "{log}");
+    }
+    for file in ["prometheus/alerts.yml", "grafana/walbroker.json"] {
+        let text = std::fs::read_to_string(get_example_path(file)).unwrap();
+        let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
+        let names: Vec<_> = words
+            .filter(|word| word.starts_with("walbroker_"))
+            .collect();
+        // Every query names a metric of the nodes, or Prometheus' own `up`.
+        let is_query = |line: &&str| line.contains("expr: ") || line.contains("\"expr\": ");
+        let queries: Vec<_> = text.lines().filter(is_query).collect();
+        assert!(queries.len() > 10, "{file}");
+        for query in queries {
+            let has_name = names.iter().any(|name| query.contains(name));
+            assert!(has_name || query.contains("up{job="), "{query}");
+        }
+        for name in names {
+            // A healthy fleet has no series of `walbroker_problem`.
+            let forms = match name {
+                "walbroker_problem" => vec![format!("# TYPE {name} gauge\n")],
+                _ => vec![format!("\n{name} "), format!("\n{name}{{")],
+            };
+            let is_exported = forms.iter().any(|form| metrics.contains(form));
+            assert!(is_exported, "no node exports {name}, which {file} uses");
+        }
+    }
+}
+
+#[tokio::test]
+async fn invalid_settings_are_refused_by_name() {
+    let cluster = TestCluster::create(|_| {}).await;
+    let path = cluster.get_directory().join("node.toml");
+    for (name, text, expected_message) in [
+        (
+            LOG_NODE,
+            "disk_budgett = '1GiB'",
+            "unknown key \"disk_budgett\"",
+        ),
+        (LOG_NODE, "disk_budget = 'large'", "--disk-budget"),
+        (
+            LOG_NODE,
+            "upload_stall_timeout = '25s'",
+            "upload_stall_timeout (25s)",
+        ),
+        (
+            PAGE_SERVER,
+            "source_failure_timeout = '11s'",
+            "failure_timeout",
+        ),
+        (NodeName::Broker(1), "\nflush_interval = 10ms", "line 2"),
+    ] {
+        std::fs::write(&path, text).unwrap();
+        let mut command = cluster.get_node(name).build_command();
+        command.env("WALBROKER_CONFIG", &path);
+        expect_failure(command, expected_message).await;
+    }
+}
+
+#[tokio::test]
+async fn client_commands_read_the_store_and_broker_from_the_environment() {
+    let mut cluster = TestCluster::create(|settings| settings.store = None).await;
+    let store = cluster.get_store_settings().store.unwrap();
+    let broker = cluster.get_node_mut(NodeName::Broker(1));
+    broker
+        .environment
+        .push(("WALBROKER_STORE".into(), store.clone().into()));
+    cluster.start_nodes().await.unwrap();
+    let create_command = |arguments: [&str; 2]| {
+        let mut command = build_command(cluster.get_directory(), &arguments);
+        command.env("WALBROKER_STORE", &store);
+        command.env("WALBROKER_BROKER", &cluster.get_broker_addresses()[0]);
+        command
+    };
+    for arguments in [["cluster", "init"], ["node", "list"], ["timeline", "top"]] {
+        expect_success(create_command(arguments), b"").await;
+    }
+    let mut command = create_command(["cluster", "init"]);
+    command.env("WALBROKER_STORE_ENDPOINT", "unused");
+    expect_failure(command, "store_endpoint applies only to an s3:// store").await;
+}

@@ -1,0 +1,176 @@
+//! Commits that must return although the primary's slot or settings are unusual.
+
+use std::fs;
+use std::process::Command;
+
+use walbroker_core::{CatalogVersion, Lsn};
+use walbroker_harness::postgres::read_output;
+use walbroker_local_cluster::ChildProcess;
+use walbroker_remote_store::keys::{format_batch_key, format_segment_key};
+
+use super::fixture::*;
+use super::initialization::start_copy;
+use super::operations::*;
+use crate::support::{expect_failure, wait_until};
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn commit_with_remote_apply_returns() {
+    let fixture = Fixture::start().await;
+    let sql = "SET synchronous_commit = remote_apply; INSERT INTO transfers VALUES (0, 0, 0)";
+    fixture.primary.run_query(sql).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn commits_resume_after_a_crash_without_the_stored_segments() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    hide_trimmed_segment(&mut fixture).await;
+    crash_and_restart(&mut fixture.primary).await;
+    fixture.insert_rows(1).await;
+}
+
+/// Writes a segment after the primary's last checkpoint, and makes it unreadable once the log nodes
+/// have trimmed it.
+async fn hide_trimmed_segment(fixture: &mut Fixture) {
+    fixture.insert_rows(60_000).await;
+    let lsn = fixture.spec.start_lsn + 2 * SEGMENT_BYTES;
+    hide_segment(fixture, lsn).await;
+    fixture.insert_rows(1).await;
+}
+
+/// Makes the segment at `lsn` unreadable once the log nodes have trimmed it.
+pub(super) async fn hide_segment(fixture: &mut Fixture, lsn: Lsn) {
+    for node in fixture.spec.membership.members {
+        wait_until("the segment is trimmed", async || {
+            fixture.get_progress(node).await.start_lsn > lsn
+        })
+        .await;
+    }
+    let key = format_segment_key(fixture.spec.id, fixture.spec.segment_size.get_index(lsn));
+    let store_directory = fixture.cluster.get_settings().directory.join("store");
+    // A link to itself fails every read, as an outage does. A starting node takes a missing segment
+    // for a restored bucket, and exits.
+    let (path, link) = (store_directory.join(key), store_directory.join("link"));
+    std::os::unix::fs::symlink(&path, &link).unwrap();
+    fs::rename(link, path).unwrap();
+    // A log node also serves trimmed bytes from its memory.
+    fixture.kill_nodes(&[1, 2, 3].map(get_log_node));
+    fixture.cluster.start_nodes().await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn new_ingest_resumes_after_a_crash_without_the_stored_segments() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    hide_trimmed_segment(&mut fixture).await;
+    fixture.ingest.kill_process().unwrap();
+    crash_and_restart(&mut fixture.primary).await;
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn new_ingest_refuses_a_diverged_copy_without_the_stored_segments() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    let copy = start_copy(&mut fixture).await;
+    let divergence_lsn = query_lsn(&copy, "pg_current_wal_flush_lsn()").await;
+    fixture.primary.start_server().await.unwrap();
+    fixture.insert_rows(60_000).await;
+    for row_count in [60_000, 1000] {
+        insert_local_rows(&copy, row_count).await;
+    }
+    let header_lsn = fixture.spec.segment_size.round_down(divergence_lsn);
+    hide_segment(&mut fixture, header_lsn).await;
+    expect_failure(fixture.build_ingest_command(&copy), "has diverged").await;
+    fixture.insert_rows(1).await;
+}
+
+/// PostgreSQL 18 can invalidate an idle slot. On every version, `ingest` completes a replacement
+/// that was interrupted while the slot was missing.
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn ingest_replaces_an_invalidated_slot() {
+    let mut fixture = Fixture::start().await;
+    let (timeline, slot) = (fixture.spec.id, list_slots(&fixture.primary).await);
+    fixture.ingest.kill_process().unwrap();
+    crash_and_restart(&mut fixture.primary).await;
+    let sql = format!(
+        "SELECT pg_copy_physical_replication_slot('{slot}', 'walbroker_replacement_{timeline}'), pg_drop_replication_slot('{slot}')"
+    );
+    fixture.primary.run_query(&sql).await.unwrap();
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
+    assert_eq!(list_slots(&fixture.primary).await, slot);
+
+    let sql = "SELECT current_setting('server_version_num')::int >= 180000";
+    if fixture.primary.run_query(sql).await.unwrap() == "t" {
+        fixture.ingest.kill_process().unwrap();
+        let primary = &mut fixture.primary;
+        let settings = "wal_keep_size = '64MB'\nidle_replication_slot_timeout = '1s'";
+        primary.append_settings(settings).unwrap();
+        crash_and_restart(primary).await;
+        wait_until("the slot is invalidated", async || {
+            let sql = "CHECKPOINT; SELECT invalidation_reason FROM pg_replication_slots";
+            primary
+                .run_query(sql)
+                .await
+                .unwrap()
+                .contains("idle_timeout")
+        })
+        .await;
+        fixture.restart_ingest();
+        fixture.insert_rows(1).await;
+        assert_eq!(list_slots(&fixture.primary).await, slot);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn first_ingest_after_a_failover_commits_while_catalog_reads_hang() {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_standby("standby", "").await;
+    let timeline = fixture.run_failover(&standby).await;
+    // Opening a FIFO without a writer blocks.
+    let version = fixture
+        .client
+        .get_catalog_client()
+        .get_catalog()
+        .get_version();
+    let store_directory = fixture.cluster.get_settings().directory.join("store");
+    let path = store_directory.join(format_batch_key(CatalogVersion(version.0 + 1)));
+    read_output(Command::new("mkfifo").arg(&path))
+        .await
+        .unwrap();
+    let _fifo = FifoGuard(path);
+
+    let arguments = [
+        "ingest",
+        &timeline,
+        "--timeout=1day",
+        &fixture.format_nodes_flag(),
+    ];
+    let command = build_primary_command(&fixture.cluster, &standby, &arguments);
+    let log_path = fixture.cluster.get_directory().join("ingest.log");
+    fixture.ingest = ChildProcess::spawn(command, &log_path).unwrap();
+    fixture.primary = standby;
+    fixture.insert_rows(1).await;
+}
+
+/// Unblocks a FIFO when it is dropped. The test's own catalog client may be opening it, and the runtime
+/// waits for that thread at its end.
+struct FifoGuard(std::path::PathBuf);
+
+impl Drop for FifoGuard {
+    fn drop(&mut self) {
+        // The writer stays open, so that no later call blocks either.
+        std::mem::forget(
+            std::fs::File::options()
+                .read(true)
+                .write(true)
+                .open(&self.0),
+        );
+        _ = std::fs::remove_file(&self.0);
+    }
+}

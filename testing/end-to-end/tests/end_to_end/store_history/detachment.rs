@@ -1,0 +1,569 @@
+//! A log node gives up segments that it cannot compare with its store.
+
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::net::unix::pipe;
+use walbroker_catalog::{Change, ConsumerSpec};
+use walbroker_core::Replacement;
+use walbroker_core::progress::Progress;
+use walbroker_harness::store_service::RequestMethod;
+
+use super::*;
+
+const LAGGING_NODE: NodeId = NodeId(1);
+const LAGGING_NAME: NodeName = NodeName::LogNode(LAGGING_NODE);
+
+struct Fixture {
+    cluster: TestCluster,
+    client: Client,
+    log: Log,
+    writer: walbroker_client::TimelineWriter,
+    store: PathBuf,
+    /// The store of `LAGGING_NODE`.
+    links: PathBuf,
+}
+
+impl Fixture {
+    /// Commits two segments with `LAGGING_NODE`, whose store fails.
+    async fn start(log_node_count: u32) -> Self {
+        let mut cluster = TestCluster::create(|settings| {
+            (settings.store, settings.page_server_count) = (None, 0);
+            settings.log_node_count = log_node_count;
+            settings
+                .log_node_arguments
+                .push("--timeline-retention=256KiB".into());
+        })
+        .await;
+        let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
+        let links = cluster.get_directory().join("links");
+        link_prefixes(&links, &store);
+        set_store(&mut cluster, &[LAGGING_NAME], &links);
+        cluster.start_nodes().await.unwrap();
+        let client = cluster.connect_client().await;
+        let request = TimelineRequest {
+            segment_size: SEGMENT_BYTES.try_into().unwrap(),
+            consumer: Some(ConsumerSpec::NONE),
+            members: Some([1, 2, 3].map(NodeId)),
+            ..TimelineRequest::new(1.into())
+        };
+        client
+            .get_catalog_client()
+            .create_timelines(&[request])
+            .await
+            .unwrap();
+        // A link to itself fails every request for a segment with ELOOP.
+        std::fs::remove_file(links.join("segments")).unwrap();
+        std::os::unix::fs::symlink("segments", links.join("segments")).unwrap();
+        let log = Log {
+            timeline: request.id,
+            content: Vec::from_iter((0..=2 * SEGMENT_BYTES).map(|_| rand::random::<u8>())),
+        };
+        cluster.stop_node(LOG_NODES[1]).await.unwrap();
+        let writer = client.open_writer(log.timeline).await.unwrap();
+        writer.append(log.content.clone()).await.unwrap();
+        cluster.start_node(LOG_NODES[1]).await.unwrap();
+        Self {
+            cluster,
+            client,
+            log,
+            writer,
+            store,
+            links,
+        }
+    }
+
+    /// Kills `LAGGING_NODE` with two uncompared segments, and lets its peers trim four.
+    async fn start_with_lagging_node(log_node_count: u32) -> Self {
+        let mut fixture = Self::start(log_node_count).await;
+        // A fetch in the same term confirms the commit of both segments.
+        fixture.kill_lagging_node();
+        let end_lsn = fixture.writer.append(vec![7]).await.unwrap();
+        fixture.log.content.push(7);
+        for node in [2, 3].map(NodeId) {
+            fixture
+                .wait_for_progress(node, |it| it.commit_lsn == end_lsn)
+                .await;
+        }
+        fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+        fixture
+            .wait_for_progress(LAGGING_NODE, |it| it.flush_lsn == end_lsn)
+            .await;
+        fixture.kill_lagging_node();
+        fixture.log.extend_to(&fixture.client, 4).await;
+        for node in [2, 3].map(NodeId) {
+            fixture
+                .wait_for_progress(node, |it| it.start_lsn.0 == 4 * SEGMENT_BYTES)
+                .await;
+        }
+        fixture
+    }
+
+    fn kill_lagging_node(&mut self) {
+        self.cluster
+            .get_node_mut(LAGGING_NAME)
+            .kill_process()
+            .unwrap();
+    }
+
+    async fn wait_for_progress(&self, node: NodeId, condition: impl Fn(Progress) -> bool) {
+        let names = [NodeName::LogNode(node)];
+        super::recovery::wait_for_progress(&self.client, &self.log, &names, condition).await;
+    }
+
+    /// Restarts the other nodes first, whose final checks end their watch over recent segments.
+    async fn remove_first_segment(&mut self) {
+        let node_count = self.cluster.get_settings().log_node_count;
+        for node in (1..=node_count)
+            .map(NodeId)
+            .filter(|&node| node != LAGGING_NODE)
+        {
+            self.cluster
+                .stop_node(NodeName::LogNode(node))
+                .await
+                .unwrap();
+            self.cluster
+                .start_node(NodeName::LogNode(node))
+                .await
+                .unwrap();
+        }
+        std::fs::remove_file(self.get_first_segment_path()).unwrap();
+    }
+
+    fn get_first_segment_path(&self) -> PathBuf {
+        self.store
+            .join(format_segment_key(self.log.timeline, SegmentIndex(0)))
+    }
+
+    fn has_detached_files(&self) -> bool {
+        let directory = &self.cluster.get_node(LAGGING_NAME).data_directory;
+        std::fs::read_dir(directory.join("detached")).is_ok_and(|entries| entries.count() > 0)
+    }
+
+    /// Starts `LAGGING_NODE`, and commits with it while one peer is down.
+    async fn commit_with_lagging_node(&mut self) {
+        self.cluster.start_node(LAGGING_NAME).await.unwrap();
+        self.cluster.stop_node(LOG_NODES[1]).await.unwrap();
+        let writer = self.client.open_writer(self.log.timeline).await.unwrap();
+        writer.append(vec![7]).await.unwrap();
+        self.log.content.push(7);
+        self.cluster.start_node(LOG_NODES[1]).await.unwrap();
+    }
+
+    async fn wait_for_restored_segment(&self) {
+        link_prefix(&self.links, &self.store, "segments");
+        wait_until("the segment is stored, and its copy removed", async || {
+            self.get_first_segment_path().exists() && !self.has_detached_files()
+        })
+        .await;
+        self.log.verify_content(&self.client, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn segment_that_catch_up_has_detached_survives_a_crash_and_replaces_a_lost_one() {
+    let mut fixture = Fixture::start_with_lagging_node(3).await;
+    fixture.remove_first_segment().await;
+    fixture.commit_with_lagging_node().await;
+    fixture.kill_lagging_node();
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    fixture.wait_for_restored_segment().await;
+}
+
+/// The peers commit, trim and lose the third segment, which `LAGGING_NODE` has only flushed.
+async fn lose_unconfirmed_segment() -> (Fixture, PathBuf) {
+    let mut fixture = Fixture::start(3).await;
+    fixture
+        .wait_for_progress(LAGGING_NODE, |it| it.uploaded_lsn.0 == 2 * SEGMENT_BYTES)
+        .await;
+    for &name in &LOG_NODES[1..] {
+        fixture.cluster.get_node_mut(name).kill_process().unwrap();
+    }
+    let data = Vec::from_iter((0..SEGMENT_BYTES).map(|_| rand::random::<u8>()));
+    fixture.log.content.extend(&data);
+    let Fixture {
+        cluster,
+        client,
+        log,
+        writer,
+        ..
+    } = &mut fixture;
+    let (result, ()) = tokio::join!(writer.append(data), async {
+        let is_flushed = |it: Progress| it.flush_lsn.0 > 3 * SEGMENT_BYTES;
+        super::recovery::wait_for_progress(client, log, &[LAGGING_NAME], is_flushed).await;
+        cluster.get_node_mut(LAGGING_NAME).kill_process().unwrap();
+        for &name in &LOG_NODES[1..] {
+            cluster.start_node(name).await.unwrap();
+        }
+    });
+    result.unwrap();
+    // The commits of another writer remove the first term from the peers' histories.
+    fixture.log.extend_to(&fixture.client, 5).await;
+    for node in [2, 3].map(NodeId) {
+        fixture
+            .wait_for_progress(node, |it| it.start_lsn.0 == 5 * SEGMENT_BYTES)
+            .await;
+    }
+    fixture.remove_first_segment().await;
+    let path = (fixture.store).join(format_segment_key(fixture.log.timeline, SegmentIndex(2)));
+    std::fs::remove_file(&path).unwrap();
+    link_prefix(&fixture.links, &fixture.store, "segments");
+    (fixture, path)
+}
+
+#[tokio::test]
+async fn unconfirmed_segment_replaces_a_lost_object_whose_digest_a_member_has() {
+    let (mut fixture, path) = lose_unconfirmed_segment().await;
+    fixture.commit_with_lagging_node().await;
+    wait_until("the segment is stored", async || path.exists()).await;
+    fixture.wait_for_restored_segment().await;
+}
+
+#[tokio::test]
+async fn unconfirmed_segment_is_kept_but_not_uploaded_if_no_member_has_its_digest() {
+    let (mut fixture, path) = lose_unconfirmed_segment().await;
+    for &name in &LOG_NODES[1..] {
+        fixture.cluster.stop_node(name).await.unwrap();
+        let directory = &fixture.cluster.get_node(name).data_directory;
+        std::fs::remove_file(directory.join("segment-digests")).unwrap();
+        fixture.cluster.start_node(name).await.unwrap();
+    }
+    fixture.commit_with_lagging_node().await;
+    wait_until("the node refuses the upload", async || {
+        let log = std::fs::read_to_string(&fixture.cluster.get_node(LAGGING_NAME).log_path);
+        log.unwrap()
+            .contains("no member has verified this node's digest")
+    })
+    .await;
+    assert!(!path.exists() && fixture.has_detached_files());
+}
+
+#[tokio::test]
+async fn recovery_uploads_detached_segments() {
+    let mut fixture = Fixture::start_with_lagging_node(3).await;
+    fixture.commit_with_lagging_node().await;
+    fixture.cluster.stop_nodes().await.unwrap();
+    std::fs::remove_file(fixture.get_first_segment_path()).unwrap();
+    link_prefix(&fixture.links, &fixture.store, "segments");
+    recover_store(&fixture.cluster, LAGGING_NAME).await;
+    let stored = std::fs::read(fixture.get_first_segment_path()).unwrap();
+    assert!(stored == fixture.log.content[..SEGMENT_BYTES as usize]);
+}
+
+#[tokio::test]
+async fn recovery_uploads_a_detached_segment_that_is_not_known_as_uploaded() {
+    let (mut fixture, path) = lose_unconfirmed_segment().await;
+    let link_path = fixture.links.join("segments");
+    std::fs::remove_file(&link_path).unwrap();
+    std::os::unix::fs::symlink("segments", link_path).unwrap();
+    fixture.commit_with_lagging_node().await;
+    fixture.cluster.stop_nodes().await.unwrap();
+    assert!(!path.exists() && fixture.has_detached_files());
+    link_prefix(&fixture.links, &fixture.store, "segments");
+    super::recovery::recover_twice(&fixture.cluster, &LOG_NODES).await;
+    let expected = fixture.log.content.chunks(SEGMENT_BYTES as usize).nth(2);
+    assert!(std::fs::read(path).unwrap() == expected.unwrap());
+}
+
+#[tokio::test]
+async fn detached_segment_that_differs_keeps_the_alarm_until_the_object_is_removed() {
+    let mut fixture = Fixture::start_with_lagging_node(3).await;
+    fixture.remove_first_segment().await;
+    let store = RemoteStore::open(&StoreSettings::from_directory(&fixture.store)).unwrap();
+    let data = vec![0; SEGMENT_BYTES as usize].into();
+    store
+        .upload_segment(fixture.log.timeline, SegmentIndex(0), data)
+        .await
+        .unwrap();
+    link_prefix(&fixture.links, &fixture.store, "segments");
+    fixture.commit_with_lagging_node().await;
+    assert!(fixture.has_detached_files());
+    wait_until("the status names the detached segment", async || {
+        let command = fixture.cluster.build_command(&[
+            "timeline",
+            "status",
+            &fixture.log.timeline.to_string(),
+        ]);
+        let output = tokio::process::Command::from(command)
+            .output()
+            .await
+            .unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("detached segment 0")
+    })
+    .await;
+    wait_for_status_text(&fixture.cluster, "differs from the committed log", true).await;
+    std::fs::remove_file(fixture.get_first_segment_path()).unwrap();
+    fixture.wait_for_restored_segment().await;
+    wait_for_status_text(&fixture.cluster, "differs from the committed log", false).await;
+}
+
+/// Moves the replica of `LAGGING_NODE` away while that node is down.
+async fn start_with_moved_replica() -> Fixture {
+    let fixture = Fixture::start_with_lagging_node(4).await;
+    let (timeline, joining) = (fixture.log.timeline, NodeId(4));
+    let replacement = Replacement {
+        leaving: LAGGING_NODE,
+        joining,
+    };
+    let catalog = fixture.client.get_catalog_client().clone();
+    let commit = catalog.commit_changes(|_| {
+        Ok(vec![Change::BeginMove {
+            timeline,
+            replacement,
+        }])
+    });
+    let version = commit
+        .await
+        .unwrap()
+        .get_timeline(timeline)
+        .unwrap()
+        .membership
+        .version;
+    fixture
+        .wait_for_progress(joining, |it| it.is_verified)
+        .await;
+    catalog
+        .commit_unconditionally(vec![Change::FinishMove { timeline, version }])
+        .await
+        .unwrap();
+    fixture
+}
+
+#[tokio::test]
+async fn replica_that_has_moved_away_keeps_its_segments_until_it_can_compare_them() {
+    let mut fixture = start_with_moved_replica().await;
+    fixture.remove_first_segment().await;
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    wait_until("the segments are detached", async || {
+        fixture.has_detached_files()
+    })
+    .await;
+    fixture.wait_for_restored_segment().await;
+}
+
+#[tokio::test]
+async fn node_without_the_store_trims_only_segments_that_a_peer_finds() {
+    let mut fixture = Fixture::start(3).await;
+    for node in [2, 3].map(NodeId) {
+        fixture
+            .wait_for_progress(node, |it| it.start_lsn.0 == 2 * SEGMENT_BYTES)
+            .await;
+    }
+    let path = fixture.get_first_segment_path();
+    let backup_path = fixture.cluster.get_directory().join("segment");
+    std::fs::copy(&path, &backup_path).unwrap();
+    fixture.remove_first_segment().await;
+    fixture.log.extend_to(&fixture.client, 12).await;
+    fixture
+        .wait_for_progress(LAGGING_NODE, |it| it.uploaded_lsn.0 == 12 * SEGMENT_BYTES)
+        .await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fixture
+        .wait_for_progress(LAGGING_NODE, |it| it.start_lsn == Lsn(0))
+        .await;
+    std::fs::rename(backup_path, path).unwrap();
+    fixture
+        .wait_for_progress(LAGGING_NODE, |it| it.start_lsn.0 >= 4 * SEGMENT_BYTES)
+        .await;
+    fixture.cluster.stop_node(LOG_NODES[1]).await.unwrap();
+    fixture.log.extend_to(&fixture.client, 19).await;
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn removal_waits_until_the_store_has_the_segments_of_the_leaving_node() {
+    let mut fixture = start_with_moved_replica().await;
+    let path = fixture.get_first_segment_path();
+    let backup_path = fixture.cluster.get_directory().join("segment");
+    std::fs::copy(&path, &backup_path).unwrap();
+    fixture.remove_first_segment().await;
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    let build_removal = |timeout| {
+        (fixture.cluster).build_command(&["node", "remove", "1", "--stall-timeout", timeout])
+    };
+    wait_until("the segments are detached", async || {
+        fixture.has_detached_files()
+    })
+    .await;
+    crate::support::expect_failure(build_removal("5s"), "the only copy of segments").await;
+    // The node's own store still fails, so its peers look for the segment.
+    std::fs::rename(backup_path, path).unwrap();
+    crate::support::expect_success(build_removal("2m"), b"").await;
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+/// Leaves the only copy of the first segment on the running `LAGGING_NODE`, which has no replica.
+async fn start_with_only_copy() -> Fixture {
+    let mut fixture = start_with_moved_replica().await;
+    fixture.remove_first_segment().await;
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    wait_until("the segments are detached", async || {
+        fixture.has_detached_files()
+    })
+    .await;
+    fixture
+}
+
+#[tokio::test]
+async fn removal_waits_for_a_paused_node_only_while_the_store_lacks_a_segment() {
+    let mut fixture = start_with_only_copy().await;
+    let arguments = ["node", "remove", "1", "--stall-timeout", "5s"];
+    let [first_removal, second_removal] =
+        [(); 2].map(|()| fixture.cluster.build_command(&arguments));
+    crate::support::expect_failure(first_removal, "the only copy of segments").await;
+    (fixture.cluster.get_node_mut(LAGGING_NAME).pause_process()).unwrap();
+    let expected = format!("Timelines at risk (1): {}", fixture.log.timeline);
+    crate::support::expect_failure(second_removal, &expected).await;
+    (fixture.cluster.get_node_mut(LAGGING_NAME).resume_process()).unwrap();
+    fixture.wait_for_restored_segment().await;
+    (fixture.cluster.get_node_mut(LAGGING_NAME).pause_process()).unwrap();
+    fixture.cluster.run_command(&["node", "remove", "1"]).await;
+    fixture.kill_lagging_node();
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn declared_loss_removes_a_paused_node_beside_a_missing_segment() {
+    let mut fixture = start_with_only_copy().await;
+    (fixture.cluster.get_node_mut(LAGGING_NAME).pause_process()).unwrap();
+    (fixture
+        .cluster
+        .run_command(&["node", "remove", "1", "--declare-disk-lost"]))
+    .await;
+    fixture.kill_lagging_node();
+}
+
+#[tokio::test]
+async fn removal_keeps_a_stopped_node_with_the_only_copy_of_a_segment() {
+    let mut fixture = start_with_only_copy().await;
+    fixture.cluster.stop_node(LAGGING_NAME).await.unwrap();
+    fixture.cluster.run_command(&["node", "drain", "1"]).await;
+    let removal = fixture.cluster.build_command(&["node", "remove", "1"]);
+    let expected = format!(
+        "--declare-disk-lost. Timelines at risk (1): {}",
+        fixture.log.timeline
+    );
+    crate::support::expect_failure(removal, &expected).await;
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    fixture.wait_for_restored_segment().await;
+    fixture.cluster.stop_node(LAGGING_NAME).await.unwrap();
+    fixture.cluster.run_command(&["node", "remove", "1"]).await;
+}
+
+#[tokio::test]
+async fn removal_keeps_a_dead_node_if_its_scan_times_out() {
+    let mut fixture = start_with_only_copy().await;
+    fixture.cluster.stop_node(LAGGING_NAME).await.unwrap();
+    fixture.cluster.run_command(&["node", "drain", "1"]).await;
+    let removal = (fixture.cluster).build_command(&["node", "remove", "1", "--stall-timeout=1ms"]);
+    let expected = format!("Timelines at risk (1): {}", fixture.log.timeline);
+    crate::support::expect_failure(removal, &expected).await;
+}
+
+#[tokio::test]
+async fn removal_keeps_a_dead_node_while_a_listing_fails() {
+    let fixture = start_with_moved_replica().await;
+    fixture.cluster.run_command(&["node", "drain", "1"]).await;
+    // A link to itself fails the listing of its directory.
+    let link = fixture.get_first_segment_path().with_file_name("link");
+    std::os::unix::fs::symlink("link", &link).unwrap();
+    let removal = (fixture.cluster).build_command(&["node", "remove", "1", "--stall-timeout=2s"]);
+    let expected = format!("Timelines at risk (1): {}", fixture.log.timeline);
+    crate::support::expect_failure(removal, &expected).await;
+    std::fs::remove_file(link).unwrap();
+    fixture.cluster.run_command(&["node", "remove", "1"]).await;
+}
+
+#[tokio::test]
+async fn removal_ignores_a_timeline_that_is_deleted_during_its_scan() {
+    let mut fixture = start_with_moved_replica().await;
+    fixture.cluster.run_command(&["node", "drain", "1"]).await;
+    fixture.remove_first_segment().await;
+    // The scan opens this pipe, and then needs a second to confirm the absence of the next segment.
+    let path = fixture.get_first_segment_path();
+    let next_key = format_segment_key(fixture.log.timeline, SegmentIndex(1));
+    std::fs::remove_file(fixture.store.join(next_key)).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let command = fixture.cluster.build_command(&["node", "remove", "1"]);
+    let mut removal = (tokio::process::Command::from(command)
+        .kill_on_drop(true)
+        .spawn())
+    .unwrap();
+    let pid = Pid::from_raw(removal.id().unwrap() as i32).unwrap();
+    let mut pipe = None;
+    wait_until("the scan opens the pipe", async || {
+        pipe = pipe::OpenOptions::new().open_sender(&path).ok();
+        pipe.is_some()
+    })
+    .await;
+    kill_process(pid, Signal::STOP).unwrap();
+    let timeline = fixture.log.timeline.to_string();
+    (fixture
+        .cluster
+        .run_command(&["timeline", "delete", &timeline]))
+    .await;
+    kill_process(pid, Signal::CONT).unwrap();
+    assert!(removal.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn declared_loss_removes_a_dead_node_beside_a_missing_segment() {
+    let mut fixture = start_with_only_copy().await;
+    fixture.kill_lagging_node();
+    let arguments = ["node", "remove", "1", "--declare-disk-lost"];
+    fixture.cluster.run_command(&arguments).await;
+}
+
+#[tokio::test]
+async fn start_makes_a_used_data_directory_private() {
+    let mut fixture = Fixture::start_with_lagging_node(3).await;
+    fixture.commit_with_lagging_node().await;
+    fixture.kill_lagging_node();
+    let directory = fixture
+        .cluster
+        .get_node(LAGGING_NAME)
+        .data_directory
+        .clone();
+    std::fs::set_permissions(&directory, Permissions::from_mode(0o755)).unwrap();
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    assert_eq!(
+        directory.metadata().unwrap().permissions().mode() & 0o077,
+        0
+    );
+}
+
+#[tokio::test]
+async fn removal_asks_another_node_if_no_member_can_list_the_segments() {
+    let mut fixture = crate::catalog_service::fixture::Fixture::start(|settings| {
+        (settings.log_node_count, settings.page_server_count) = (5, 0);
+    })
+    .await;
+    let client = fixture.cluster.connect_client().await;
+    let request = TimelineRequest {
+        segment_size: SEGMENT_BYTES.try_into().unwrap(),
+        consumer: Some(ConsumerSpec::NONE),
+        members: Some([1, 2, 3].map(NodeId)),
+        ..TimelineRequest::new(1.into())
+    };
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&[request]).await.unwrap();
+    let mut log = Log {
+        timeline: request.id,
+        content: Vec::new(),
+    };
+    log.extend_to(&client, 2).await;
+    log.wait_for_segments(&client, true).await;
+    fixture.store.add_fault(FaultRule {
+        callers: LOG_NODES.map(|name| name.to_string()).into(),
+        key_prefix: format_segment_prefix(log.timeline),
+        methods: vec![RequestMethod::List],
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    let dead_node = fixture.cluster.get_node_mut(NodeName::LogNode(NodeId(5)));
+    dead_node.kill_process().unwrap();
+    (fixture
+        .cluster
+        .run_command(&["node", "remove", "5", "--stall-timeout=40s"]))
+    .await;
+}

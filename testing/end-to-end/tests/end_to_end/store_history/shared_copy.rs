@@ -1,0 +1,280 @@
+//! The store name of running log nodes begins to lead to a copy.
+
+use walbroker_catalog::ConsumerSpec;
+
+use super::*;
+
+/// A cluster whose timeline has one trimmed segment, which both stores hold.
+struct Fixture {
+    cluster: TestCluster,
+    client: Client,
+    log: Log,
+    original: PathBuf,
+    copy: PathBuf,
+    /// The first one holds the upload lease.
+    nodes: [NodeId; 3],
+}
+
+fn get_links_path(cluster: &TestCluster, node: NodeId) -> PathBuf {
+    cluster.get_directory().join(format!("links-{node}"))
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let mut cluster = TestCluster::create(|settings| {
+            (settings.store, settings.page_server_count) = (None, 0)
+        })
+        .await;
+        let original = PathBuf::from(cluster.get_store_settings().store.unwrap());
+        for name in LOG_NODES {
+            let links = get_links_path(&cluster, name.get_node_id().unwrap());
+            link_prefixes(&links, &original);
+            set_store(&mut cluster, &[name], &links);
+        }
+        cluster.start_nodes().await.unwrap();
+        let client = cluster.connect_client().await;
+        let request = TimelineRequest {
+            segment_size: SEGMENT_BYTES.try_into().unwrap(),
+            consumer: Some(ConsumerSpec::NONE),
+            ..TimelineRequest::new(1.into())
+        };
+        let spec = client
+            .get_catalog_client()
+            .create_timelines(&[request])
+            .await
+            .unwrap()[0];
+        let mut log = Log {
+            timeline: spec.id,
+            content: Vec::new(),
+        };
+        log.extend_to(&client, 1).await;
+        log.wait_for_segments(&client, true).await;
+        let mut nodes = spec.membership.members;
+        nodes.sort_by_key(|&node| node != spec.first_uploader);
+        let copy = copy_store(&cluster, &original, "copy").await;
+        Self {
+            cluster,
+            client,
+            log,
+            original,
+            copy,
+            nodes,
+        }
+    }
+
+    /// Redirects only the segments, so that the result does not depend on when the nodes next
+    /// check their write counters.
+    fn redirect_segments(&self, node_count: usize) {
+        for &node in &self.nodes[..node_count] {
+            link_prefix(&get_links_path(&self.cluster, node), &self.copy, "segments");
+        }
+    }
+
+    fn has_original_segment(&self, index: u64) -> bool {
+        self.original
+            .join(format_segment_key(self.log.timeline, SegmentIndex(index)))
+            .exists()
+    }
+
+    /// Gives the copy a valid first segment of zeros, as a staging clone could have written it.
+    async fn diverge_copy(&self) {
+        let timeline = self.log.timeline;
+        std::fs::remove_dir_all(self.copy.join(format_segment_prefix(timeline))).unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(&self.copy)).unwrap();
+        let data = vec![0; SEGMENT_BYTES as usize].into();
+        store
+            .upload_segment(timeline, SegmentIndex(0), data)
+            .await
+            .unwrap();
+    }
+
+    async fn is_copy_served(&self) -> bool {
+        tokio::time::sleep(2 * walbroker_core::timeouts::CACHE_DURATION).await;
+        let read =
+            self.client
+                .get_reader()
+                .read_replica(self.nodes[0], self.log.timeline, Lsn(0), 100);
+        read.await.is_ok_and(|reply| reply.data == [0; 100][..])
+    }
+}
+
+#[tokio::test]
+async fn replica_on_the_original_trims_no_segment_that_only_the_copy_has() {
+    let mut fixture = Fixture::start().await;
+    fixture.redirect_segments(2);
+    fixture.log.extend_to(&fixture.client, 2).await;
+    let (reader, end_lsn) = (fixture.client.get_reader(), Lsn(2 * SEGMENT_BYTES));
+    wait_until("the third replica learns of the upload", async || {
+        let state = reader
+            .get_replica_state(fixture.nodes[2], fixture.log.timeline)
+            .await;
+        state.is_ok_and(|state| {
+            assert!(state.progress.start_lsn < end_lsn || fixture.has_original_segment(1));
+            state.progress.uploaded_lsn.min(state.progress.commit_lsn) == end_lsn
+        })
+    })
+    .await;
+    wait_until("the original has the segment", async || {
+        fixture.has_original_segment(1)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn known_issue_all_replicas_on_one_copy_trim_segments_that_the_original_lacks() {
+    let mut fixture = Fixture::start().await;
+    fixture.redirect_segments(3);
+    fixture.log.extend_to(&fixture.client, 2).await;
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    let shows = !fixture.has_original_segment(1);
+    assert!(
+        shows,
+        "known issue no longer shows: all replicas on one copy trim segments that the original lacks; remove it from the README and invert this test"
+    );
+}
+
+#[tokio::test]
+async fn all_replicas_on_a_copy_without_their_last_write_counters_trim_nothing() {
+    let mut fixture = Fixture::start().await;
+    // The restarts advance the counters, and the next periodic checks are a minute away.
+    for name in LOG_NODES {
+        fixture.cluster.stop_node(name).await.unwrap();
+        fixture.cluster.start_node(name).await.unwrap();
+    }
+    fixture.log.extend_to(&fixture.client, 2).await;
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    let links = fixture
+        .nodes
+        .map(|node| get_links_path(&fixture.cluster, node));
+    links.iter().for_each(|it| link_prefixes(it, &fixture.copy));
+    fixture.log.extend_to(&fixture.client, 3).await;
+    for name in LOG_NODES {
+        wait_for_suspension(&fixture.cluster, name, true).await;
+    }
+    links
+        .iter()
+        .for_each(|it| link_prefixes(it, &fixture.original));
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    assert!(fixture.has_original_segment(2));
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn suspended_node_serves_no_segment_of_the_copy() {
+    let mut fixture = Fixture::start().await;
+    fixture.diverge_copy().await;
+    link_prefixes(
+        &get_links_path(&fixture.cluster, fixture.nodes[0]),
+        &fixture.copy,
+    );
+    fixture.log.extend_to(&fixture.client, 2).await;
+    wait_for_suspension(&fixture.cluster, NodeName::LogNode(fixture.nodes[0]), true).await;
+    assert!(!fixture.is_copy_served().await);
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn node_serves_no_segment_of_a_diverged_copy_before_it_is_suspended() {
+    let fixture = Fixture::start().await;
+    fixture.diverge_copy().await;
+    fixture.redirect_segments(1);
+    assert!(!fixture.is_copy_served().await);
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn known_issue_node_without_peers_refuses_a_segment_whose_digest_it_lacks() {
+    let mut fixture = Fixture::start().await;
+    fixture.cluster.stop_nodes().await.unwrap();
+    let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
+    let name = NodeName::LogNode(node);
+    // Version 0.4.0 does not write this file.
+    let directory = &fixture.cluster.get_node(name).data_directory;
+    std::fs::remove_file(directory.join("segment-digests")).unwrap();
+    fixture.cluster.start_node(name).await.unwrap();
+    let reader = fixture.client.get_reader();
+    wait_until("the node asks for a confirmation", async || {
+        let error = reader.read_replica(node, timeline, Lsn(0), 100).await.err();
+        assert!(
+            error.is_some(),
+            "known issue no longer shows: a lone node serves an unverified segment; remove it from the README and invert this test"
+        );
+        format!("{error:?}").contains("no other log node has found")
+    })
+    .await;
+    let peer = NodeName::LogNode(fixture.nodes[1]);
+    fixture.cluster.start_node(peer).await.unwrap();
+    wait_until("the node serves the confirmed segment", async || {
+        (reader.read_replica(node, timeline, Lsn(0), 100).await)
+            .is_ok_and(|reply| reply.data == fixture.log.content[..100])
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn node_learns_missing_digests_from_its_peers_and_then_serves_without_them() {
+    let mut fixture = Fixture::start().await;
+    let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
+    let name = NodeName::LogNode(node);
+    fixture.cluster.stop_node(name).await.unwrap();
+    let path = (fixture.cluster.get_node(name).data_directory).join("segment-digests");
+    std::fs::remove_file(&path).unwrap();
+    fixture.cluster.start_node(name).await.unwrap();
+    wait_until("the node records a digest", async || path.exists()).await;
+    for &peer in &fixture.nodes[1..] {
+        let peer = fixture.cluster.get_node_mut(NodeName::LogNode(peer));
+        peer.kill_process().unwrap();
+    }
+    let reader = fixture.client.get_reader();
+    wait_until("the node serves the segment", async || {
+        (reader.read_replica(node, timeline, Lsn(0), 100).await)
+            .is_ok_and(|reply| reply.data == fixture.log.content[..100])
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn node_learns_the_digests_that_precede_a_missing_segment() {
+    let mut fixture = Fixture::start().await;
+    fixture.log.extend_to(&fixture.client, 4).await;
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    fixture.cluster.stop_nodes().await.unwrap();
+    let [first_key, second_key] =
+        [0, 1].map(|index| format_segment_key(fixture.log.timeline, SegmentIndex(index)));
+    std::fs::remove_file(fixture.original.join(second_key)).unwrap();
+    let name = NodeName::LogNode(fixture.nodes[0]);
+    let directory = fixture.cluster.get_node(name).data_directory.clone();
+    std::fs::remove_file(directory.join("segment-digests")).unwrap();
+    fixture.cluster.start_nodes().await.unwrap();
+    wait_until("the node records the first digest", async || {
+        walbroker_remote_store::DigestFile::open(&directory).has_key(&first_key)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn node_without_peers_serves_its_verified_segments_but_no_diverged_copy() {
+    let mut fixture = Fixture::start().await;
+    for node in fixture.nodes {
+        let node = fixture.cluster.get_node_mut(NodeName::LogNode(node));
+        node.kill_process().unwrap();
+    }
+    let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
+    fixture
+        .cluster
+        .start_node(NodeName::LogNode(node))
+        .await
+        .unwrap();
+    wait_until("the node serves the original", async || {
+        let read = fixture
+            .client
+            .get_reader()
+            .read_replica(node, timeline, Lsn(0), 100);
+        read.await
+            .is_ok_and(|reply| reply.data == fixture.log.content[..100])
+    })
+    .await;
+    fixture.diverge_copy().await;
+    fixture.redirect_segments(1);
+    assert!(!fixture.is_copy_served().await);
+}

@@ -1,0 +1,287 @@
+//! Loads what log nodes, page servers and the S3 service recorded.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+
+use anyhow::Result;
+use walbroker_client_core::consumer::ChangeReason;
+use walbroker_core::{NodeId, ShardId, TimelineId};
+use walbroker_log_node_core::{Event, UploadOutcome};
+use walbroker_page_core::{AppliedLogDecoder, AppliedRange, PageServerEvent};
+use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, TAILS_PREFIX, parse_segment_key};
+
+use super::{Loader, Source, read_json_lines};
+use crate::checker::evidence::{
+    Checkpoint, Chunk, Lag, LeaseUse, ManifestCommit, SegmentPut, SourceChange, StoreEvidence,
+    Stream, StreamLease, TimelineEvidence, Trim,
+};
+use crate::history::Micros;
+use crate::store_service::{RequestMethod, RequestOutcome, RequestRecord};
+
+/// The part of a page server's event log that names its sources.
+#[derive(serde::Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum SourceEvent {
+    SourceChanged {
+        timeline: TimelineId,
+        previous: Option<NodeId>,
+        source: NodeId,
+        reason: ChangeReason,
+    },
+    #[serde(other)]
+    Other,
+}
+
+impl Loader<'_> {
+    pub(super) fn load_log_node_events(&self, source: &Source, node: NodeId) -> Result<()> {
+        source.read_events(|time, event| match event {
+            Event::Trimmed { timeline, lsn } => self.update_timeline(timeline, |timeline| {
+                timeline.trims.push(Trim { time, node, lsn })
+            }),
+            Event::LeaseAcquired {
+                timeline, epoch, ..
+            } => self.update_timeline(timeline, |timeline| {
+                timeline.leases.push(LeaseUse { time, node, epoch })
+            }),
+            Event::UploadStarted {
+                timeline,
+                epoch,
+                segment,
+            } => self.update_timeline(timeline, |timeline| {
+                timeline
+                    .upload_starts
+                    .push((segment, LeaseUse { time, node, epoch }))
+            }),
+            Event::UploadFinished {
+                timeline,
+                segment,
+                outcome: UploadOutcome::Stored,
+            } => {
+                self.update_timeline(timeline, |timeline| {
+                    timeline.upload_completions.push((segment, time))
+                });
+            }
+            Event::AlarmRaised { timeline, alarm } => self.update_timeline(timeline, |timeline| {
+                timeline.alarms.push((node, alarm.to_string()))
+            }),
+            Event::DiskBudgetExceeded { peak_bytes } => {
+                self.disk_peaks.lock().push((time, node, peak_bytes))
+            }
+            _ => {}
+        })
+    }
+
+    pub(super) fn load_page_server_events(
+        &self,
+        source: &Source,
+        page_server: NodeId,
+    ) -> Result<()> {
+        self.load_source_changes(source, page_server)?;
+        source.read_events(|time, event| {
+            let (commit, positions) = match event {
+                PageServerEvent::ShardClaimed {
+                    shard,
+                    claim,
+                    positions,
+                } => (
+                    ManifestCommit {
+                        shard,
+                        manifest: claim,
+                        claim,
+                    },
+                    positions,
+                ),
+                PageServerEvent::CheckpointCommitted {
+                    shard,
+                    claim,
+                    manifest,
+                    positions,
+                } => (
+                    ManifestCommit {
+                        shard,
+                        manifest,
+                        claim,
+                    },
+                    positions,
+                ),
+                PageServerEvent::ShardReleased { .. } | PageServerEvent::Other => return,
+            };
+            self.manifest_commits.lock().push(commit);
+            for (timeline, lsn) in positions {
+                self.update_timeline(timeline, |timeline| {
+                    timeline.checkpoints.push(Checkpoint {
+                        time,
+                        lsn,
+                        commit,
+                        page_server,
+                    })
+                });
+            }
+        })
+    }
+
+    fn load_source_changes(&self, file: &Source, page_server: NodeId) -> Result<()> {
+        file.read_events(|time, event| match event {
+            SourceEvent::SourceChanged {
+                timeline,
+                previous,
+                source,
+                reason,
+            } if previous != Some(source) => {
+                let change = SourceChange {
+                    time,
+                    page_server,
+                    previous,
+                    source,
+                    reason,
+                };
+                self.update_timeline(timeline, |timeline| timeline.source_changes.push(change))
+            }
+            _ => {}
+        })
+    }
+
+    pub(super) fn load_applied_log(&self, source: &Source) -> Result<()> {
+        let mut input = BufReader::with_capacity(1 << 20, File::open(&source.path)?);
+        let mut decoder = AppliedLogDecoder::default();
+        let mut process_numbers = rustc_hash::FxHashMap::default();
+        let mut range_count = 0;
+        while let chunk @ [_, ..] = input.fill_buf()? {
+            decoder.decode_chunk(chunk, |range| {
+                let is_same_process = process_numbers.insert(range.timeline, range.process_number)
+                    == Some(range.process_number);
+                range_count += 1;
+                self.update_timeline(range.timeline, |timeline| {
+                    extend_lease(&mut timeline.stream_leases, &range, range_count - 1);
+                    add_range(
+                        timeline,
+                        source.convert_nanos(range.monotonic_nanos),
+                        range,
+                        is_same_process,
+                    )
+                });
+            })?;
+            input.consume(input.buffer().len());
+        }
+        Ok(())
+    }
+
+    pub(super) fn load_store_requests(&self, source: &Source) -> Result<()> {
+        let mut store = StoreEvidence::default();
+        read_json_lines(&source.path, |record: RequestRecord| {
+            store.lags.extend(record.lag_micros.map(|duration| Lag {
+                time: source.convert_nanos(record.received_nanos),
+                duration,
+                sample_count: 1,
+            }));
+            if record.key.starts_with(CHECKPOINTS_PREFIX) {
+                store.checkpoint_traffic_bytes += record.byte_count;
+            }
+            if record.method != RequestMethod::Put {
+                return;
+            }
+            let has_effect = matches!(
+                record.outcome,
+                RequestOutcome::Created | RequestOutcome::Overwritten
+            );
+            let creation_time = has_effect.then(|| source.convert_nanos(record.completed_nanos));
+            if let Some((timeline, index)) = parse_segment_key(&record.key) {
+                let put = SegmentPut {
+                    index,
+                    byte_count: record.byte_count,
+                    body_hash: record.content_hash,
+                    creation_time,
+                };
+                self.update_timeline(timeline, |timeline| timeline.puts.push(put));
+            } else if has_effect && record.key.starts_with(TAILS_PREFIX) {
+                store.offloaded_tail_bytes += record.byte_count;
+            } else {
+                store
+                    .manifest_creation_times
+                    .extend(parse_manifest_key(&record.key).zip(creation_time));
+            }
+        })?;
+        anyhow::ensure!(
+            self.store.lock().replace(store).is_none(),
+            "the evidence has two request logs"
+        );
+        Ok(())
+    }
+}
+
+fn parse_manifest_key(key: &str) -> Option<(ShardId, u64)> {
+    let (shard, number) = key
+        .strip_prefix(CHECKPOINTS_PREFIX)?
+        .split_once("/manifests/")?;
+    Some((shard.parse().ok()?, number.parse().ok()?))
+}
+
+fn extend_lease(leases: &mut Vec<StreamLease>, range: &AppliedRange, index: u64) {
+    let (process, counter) = (
+        (range.node, range.process_number.into()),
+        range.epoch.counter,
+    );
+    match (leases.iter_mut()).rfind(|it| (it.process, it.counter) == (process, counter)) {
+        Some(lease) => lease.range_indexes.end = index + 1,
+        None => leases.push(StreamLease {
+            process,
+            counter,
+            range_indexes: index..index + 1,
+        }),
+    }
+}
+
+/// Extends the latest stream of the range's claim, or starts a new stream after a gap, a new
+/// term, a third lease or a restart.
+fn add_range(
+    timeline: &mut TimelineEvidence,
+    time: Micros,
+    range: AppliedRange,
+    is_same_process: bool,
+) {
+    let AppliedRange {
+        node,
+        source,
+        term,
+        epoch,
+        start_lsn,
+        byte_count,
+        checksum,
+        ..
+    } = range;
+    let chunk = (byte_count > 0).then_some(Chunk {
+        time,
+        byte_count,
+        checksum,
+    });
+    let end_lsn = start_lsn + u64::from(byte_count);
+    match timeline
+        .streams
+        .iter_mut()
+        .rfind(|stream| (stream.page_server, stream.epoch.claim) == (node, epoch.claim))
+    {
+        Some(stream)
+            if is_same_process
+                && (stream.term, stream.end_lsn) == (term, start_lsn)
+                && (stream.iter_leases().any(|lease| lease == (source, epoch))
+                    || (stream.other_lease.is_none() && stream.source != source)) =>
+        {
+            if stream.source != source {
+                stream.other_lease = Some((source, epoch));
+            }
+            stream.end_lsn = end_lsn;
+            stream.chunks.extend(chunk);
+        }
+        _ => timeline.streams.push(Stream {
+            time,
+            page_server: node,
+            source,
+            term,
+            epoch,
+            other_lease: None,
+            lsn: start_lsn,
+            end_lsn,
+            chunks: Vec::from_iter(chunk),
+        }),
+    }
+}

@@ -1,0 +1,134 @@
+//! A client that finishes replica moves, reads random ranges back from every replica, and runs a reader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use walbroker_catalog::Change;
+use walbroker_catalog::fleet::UploadBarrier;
+use walbroker_core::links::Links;
+use walbroker_core::protocol::{Read, ReplyBody, RequestBody, Response};
+use walbroker_core::{Lsn, MembershipVersion, NodeId, TimelineId};
+
+use super::reader::ReaderDriver;
+use super::sessions::SessionPool;
+use super::{Environment, Input, Process};
+use crate::world::World;
+use crate::{Fault, LOG_NODES, SEGMENT_BYTES};
+
+pub(crate) struct OperatorProcess {
+    links: Links,
+    sessions: SessionPool,
+    reader: ReaderDriver,
+    barriers: BTreeMap<(TimelineId, MembershipVersion), UploadBarrier>,
+}
+
+impl OperatorProcess {
+    pub(crate) fn new() -> Self {
+        let mut links = Links::default();
+        LOG_NODES
+            .into_iter()
+            .for_each(|node| links.connect_node(node));
+        Self {
+            links,
+            sessions: SessionPool::for_client(),
+            reader: ReaderDriver::new(),
+            barriers: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the end of the reader's last complete read of `timeline`.
+    pub(crate) fn get_read_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        self.reader.read_lsns.get(&timeline).copied()
+    }
+
+    fn send_requests(&mut self, world: &mut World) {
+        for spec in world.catalog.iter_timelines() {
+            if let Some(replacement) = spec.membership.replacement {
+                self.links
+                    .send_request(replacement.joining, spec.id, RequestBody::GetState);
+            }
+        }
+        if let Some(spec) = world.catalog.iter_timelines().choose(&mut world.rng)
+            && let Some(node) = spec.membership.iter_nodes().choose(&mut world.rng)
+        {
+            let end_lsn = world.get_committed_lsn(spec.id);
+            let lsn = Lsn(end_lsn
+                .0
+                .saturating_sub(world.rng.random_range(0..3 * SEGMENT_BYTES)))
+            .max(spec.start_lsn);
+            let read = Read {
+                request_id: lsn.0,
+                lsn,
+                max_bytes: u32::MAX,
+            };
+            self.links
+                .send_request(node, spec.id, RequestBody::Read(read));
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        environment: &mut Environment<'_>,
+        node: NodeId,
+        response: Response,
+    ) {
+        let world = &mut *environment.world;
+        match response {
+            Response::Reply {
+                timeline,
+                body: ReplyBody::Read(reply),
+            } if !reply.data.is_empty() => {
+                world.check_committed("a read", timeline, Lsn(reply.request_id), &reply.data);
+            }
+            Response::Reply {
+                timeline,
+                body: ReplyBody::State(state),
+            } if state.progress.is_verified => {
+                // Version 0.3.0 finishes a move at once. Only a slow store may need the barrier.
+                let is_slow = |fault: &Fault| matches!(fault, Fault::SlowStore { .. });
+                if let Some(spec) = world.catalog.get_timeline(timeline)
+                    && let Some(replacement) = spec.membership.replacement
+                    && replacement.joining == node
+                    && (!world.faults.iter().any(is_slow)
+                        || self
+                            .barriers
+                            .entry((timeline, spec.membership.version))
+                            .or_insert(UploadBarrier::new(replacement.leaving, spec.segment_size))
+                            .may_finish_move(environment.now, &state.progress, None))
+                {
+                    world.commit_change(Change::FinishMove {
+                        timeline,
+                        version: state.membership_version,
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Process for OperatorProcess {
+    fn get_tick_interval(&self) -> Duration {
+        Duration::from_millis(200)
+    }
+
+    fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
+        if matches!(input, Input::Packet(socket, _) if self.reader.sessions.has_socket(socket)) {
+            return self.reader.handle_input(environment, input);
+        }
+        let is_tick = !matches!(input, Input::Packet(..));
+        let responses = self
+            .sessions
+            .collect_responses(environment, input, &mut self.links);
+        if is_tick {
+            self.reader.handle_input(environment, Input::Tick);
+            self.send_requests(environment.world);
+        }
+        for (node, response) in responses {
+            self.handle_response(environment, node, response);
+        }
+        self.sessions.execute_commands(environment, &mut self.links);
+    }
+}

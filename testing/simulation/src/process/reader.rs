@@ -1,0 +1,143 @@
+//! The driver of [`Reader`], which reads the end of each timeline again and again, and checks every
+//! result.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::RngExt;
+use walbroker_catalog::Catalog;
+use walbroker_client_core::reader::{Operation, OperationId, Outcome, ReadError, Reader};
+use walbroker_core::{Lsn, TimelineId};
+
+use super::sessions::SessionPool;
+use super::{Environment, Input};
+use crate::SEGMENT_BYTES;
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A reader learns of a move only this often, unless a reply makes it ask.
+const TICKS_PER_CATALOG_POLL: u32 = 25;
+
+/// What an operation must return.
+enum Expectation {
+    /// At least this LSN, which was committed before the search began.
+    CommitLsn(Lsn),
+    Data(Range<Lsn>),
+}
+
+pub(super) struct ReaderDriver {
+    pub(super) sessions: SessionPool,
+    /// The end of each timeline's last complete read.
+    pub(super) read_lsns: BTreeMap<TimelineId, Lsn>,
+    reader: Reader,
+    catalog: Rc<Catalog>,
+    search_count: usize,
+    operations: BTreeMap<OperationId, (TimelineId, Expectation)>,
+}
+
+impl ReaderDriver {
+    pub(super) fn new() -> Self {
+        Self {
+            sessions: SessionPool::for_client(),
+            read_lsns: BTreeMap::new(),
+            reader: Reader::new(TIMEOUT),
+            catalog: Rc::default(),
+            search_count: 0,
+            operations: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
+        let handle_event = |node, event| self.reader.handle_link_event(node, event);
+        if let Input::Packet(socket, packet) = input {
+            self.sessions
+                .handle_packet(environment, socket, packet, handle_event);
+        } else {
+            self.sessions.handle_tick(environment, handle_event);
+            self.start_search(environment);
+        }
+        self.reader
+            .advance_operations(environment.now, &self.catalog);
+        while let Some((id, result)) = self.reader.poll_result() {
+            self.check_result(environment, id, result);
+            self.reader
+                .advance_operations(environment.now, &self.catalog);
+        }
+        self.sessions
+            .execute_commands(environment, self.reader.links_mut());
+    }
+
+    /// Searches overlap, so that one starts in every state of the fleet.
+    fn start_search(&mut self, environment: &mut Environment<'_>) {
+        let world = &mut *environment.world;
+        self.search_count += 1;
+        let index = self.search_count % world.catalog.get_timeline_count().max(1);
+        let Some(spec) = world.catalog.iter_timelines().nth(index) else {
+            return;
+        };
+        if self.reader.take_catalog_request()
+            || self.catalog.get_timeline(spec.id).is_none()
+            || world.rng.random_ratio(1, TICKS_PER_CATALOG_POLL)
+        {
+            self.catalog = world.catalog.clone();
+        }
+        // A faulty writer can call bytes committed that no quorum has.
+        let min_lsn = match world.history.lacks_peer_acknowledgements {
+            true => spec.start_lsn,
+            false => world.get_committed_lsn(spec.id),
+        };
+        let id = self
+            .reader
+            .start_operation(environment.now, spec.id, Operation::FindCommit);
+        self.operations
+            .insert(id, (spec.id, Expectation::CommitLsn(min_lsn)));
+    }
+
+    fn check_result(
+        &mut self,
+        environment: &mut Environment<'_>,
+        id: OperationId,
+        result: Result<Outcome, ReadError>,
+    ) {
+        let world = &mut *environment.world;
+        let (timeline, expectation) = self.operations.remove(&id).expect("one result each");
+        match (expectation, result) {
+            (Expectation::CommitLsn(min_lsn), Ok(Outcome::CommitLsn(end_lsn))) => {
+                assert!(
+                    end_lsn >= min_lsn,
+                    "P1: a reader finds the end of {timeline} at {end_lsn}, below the commit at {min_lsn}"
+                );
+                world.check_committed("a reader's search", timeline, end_lsn, &[]);
+                let spec = self
+                    .catalog
+                    .get_timeline(timeline)
+                    .expect("the search used it");
+                let byte_count = world.rng.random_range(1..4 * SEGMENT_BYTES);
+                let range = Lsn(end_lsn.0.saturating_sub(byte_count)).max(spec.start_lsn)..end_lsn;
+                let operation = Operation::ReadRange(range.clone());
+                let id = self
+                    .reader
+                    .start_operation(environment.now, timeline, operation);
+                self.operations
+                    .insert(id, (timeline, Expectation::Data(range)));
+            }
+            (Expectation::Data(range), Ok(Outcome::Data(data))) => {
+                assert_eq!(
+                    data.len() as u64,
+                    range.end - range.start,
+                    "P1: a read of {timeline} at {range:?} has the wrong length"
+                );
+                world.check_committed("a reader", timeline, range.start, &data);
+                self.read_lsns.insert(timeline, range.end);
+                world.coverage.count_path("reader.Data");
+            }
+            (_, Err(ReadError::Timeout(_))) => world.coverage.count_path("reader.Timeout"),
+            (_, Err(ReadError::Catalog(_))) if self.catalog.get_timeline(timeline).is_none() => {
+                world.coverage.count_path("reader.Deleted")
+            }
+            (_, result) => panic!("reader: unexpected {result:?} on {timeline}"),
+        }
+    }
+}

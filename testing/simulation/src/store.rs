@@ -1,0 +1,426 @@
+//! The object store: segments, offloaded tails and checkpoint manifests.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem::Discriminant;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use walbroker_catalog::Change;
+use walbroker_core::protocol::RangeChecksum;
+use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
+use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
+use walbroker_core::{CatalogVersion, Instant, Lsn, NodeId, SegmentIndex, ShardId, TimelineId};
+use walbroker_log_node_core::{ReadPart, ReadPlan, list_stored_replicas};
+use walbroker_page_core::{CheckpointView, ReplayPosition, TaskId};
+
+use crate::pages::Pages;
+use crate::process::Input;
+use crate::world::{Event, ProcessId, World};
+use crate::{Fault, LOG_NODES, SEGMENT_BYTES};
+
+/// The longest time after its failure at which a request can still take effect.
+const MAX_LATE_DELAY: Duration = Duration::from_secs(8);
+
+/// How the object store treats one node's requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreFault {
+    /// Every request fails and has no effect.
+    Refusal,
+    /// Half of the requests fail, and half of those still take effect later.
+    Intermittent,
+    /// Every write takes effect and reports a failure.
+    LostReply,
+    /// Every write takes this long.
+    Latency(Duration),
+}
+
+/// A successful reply of the object store that is false. It reaches every node at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WrongAnswer {
+    /// A listing has no key.
+    EmptyListing,
+    /// A listing omits each key with a probability of one half.
+    IncompleteListing,
+    /// A GET or HEAD of an existing object returns 404.
+    NotFound,
+    /// Like `NotFound`, for half of the requests.
+    IntermittentNotFound,
+}
+
+/// The latest manifest of a shard. Each simulated timeline has its own shard.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Manifest {
+    pub(crate) number: u64,
+    /// Like a nonce, it keeps two attempts with otherwise equal content from both winning.
+    pub(crate) writer: Option<(ProcessId, TaskId)>,
+    pub(crate) catalog_version: CatalogVersion,
+    pub(crate) position: Option<ReplayPosition>,
+    /// The LSN of the last position that the chain had, or the timeline's start.
+    pub(crate) lsn: Lsn,
+    pub(crate) pages: Pages,
+}
+
+/// Returns the only timeline of `shard`.
+pub(crate) fn to_timeline(shard: ShardId) -> TimelineId {
+    u128::from(shard.0).into()
+}
+
+impl CheckpointView for Manifest {
+    fn get_manifest_number(&self) -> u64 {
+        self.number
+    }
+
+    fn get_catalog_version(&self) -> CatalogVersion {
+        self.catalog_version
+    }
+
+    fn find_position(&self, _: TimelineId) -> Option<&ReplayPosition> {
+        self.position.as_ref()
+    }
+
+    fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition> {
+        self.position.iter()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct TailObject {
+    pub(crate) data: Bytes,
+    pub(crate) ranges: Vec<(TimelineId, Range<Lsn>)>,
+    pub(crate) unreadable_indexes: Vec<usize>,
+    pub(crate) checksums: Vec<RangeChecksum>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum StoreRequest {
+    PutSegment(TimelineId, SegmentIndex, Bytes),
+    /// Reads the digest, and stores and verifies the bytes unless it matches. The flag is `is_withheld`.
+    CompareSegment(TimelineId, SegmentIndex, Bytes, bool),
+    PutTail(NodeId, TailId, TailObject),
+    PutIntent(NodeId, DeletionIntent),
+    DeleteTail(NodeId, TailId),
+    ListTails(NodeId),
+    /// With the timeline's `start_lsn`.
+    FindSegmentsEnd(TimelineId, Lsn),
+    Probe,
+    /// Commits those that are still valid.
+    CommitChanges(Vec<Change>),
+    ReadManifest(TaskId),
+    Claim(TaskId, Manifest),
+    Checkpoint(TaskId, Manifest),
+    /// For [`World::request_verification`].
+    VerifySegment(TimelineId, SegmentIndex),
+    VerifyManifest(TaskId, Manifest),
+    /// Other nodes look for the digest of these bytes.
+    DelegateComparison(TimelineId, SegmentIndex, Bytes),
+}
+
+impl StoreRequest {
+    fn to_budgeted_request(&self) -> BudgetedRequest {
+        let (group, body_bytes) = match self {
+            Self::PutSegment(timeline, _, data) => (timeline.low, data.len() as u64),
+            Self::PutTail(_, _, object) => (0, object.data.len() as u64),
+            _ => (0, 0),
+        };
+        BudgetedRequest { group, body_bytes }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum StoreReply {
+    Success,
+    Failure,
+    /// A conditional write met other content.
+    Conflict,
+    /// See [`walbroker_log_node_core::UploadOutcome::Superseded`].
+    Superseded,
+    Tails(TailListing),
+    SegmentsEnd(Lsn),
+    Manifest(Manifest),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct ObjectStore {
+    pub(crate) segments: BTreeMap<(TimelineId, SegmentIndex), Bytes>,
+    /// The segments that were written to the copy of the store.
+    pub(crate) copied_segments: BTreeSet<(TimelineId, SegmentIndex)>,
+    pub(crate) tails: BTreeMap<(NodeId, TailId), TailObject>,
+    pub(crate) intents: BTreeSet<(NodeId, DeletionIntent)>,
+    pub(crate) manifests: BTreeMap<TimelineId, Manifest>,
+    /// The store client of each process.
+    budgets: HashMap<(ProcessId, Discriminant<StoreRequest>), RetryBudget>,
+    /// When each node's link to a [`Fault::SlowStore`] becomes idle.
+    link_idle_times: BTreeMap<NodeId, Duration>,
+}
+
+impl ObjectStore {
+    fn list_tails(&self, node: NodeId) -> TailListing {
+        let intents = self.intents.iter().filter(|key| key.0 == node);
+        let tails = self.tails.iter().filter(|(key, _)| key.0 == node);
+        TailListing {
+            intents: intents.map(|key| key.1).collect(),
+            tails: tails.clone().map(|(key, _)| key.1).collect(),
+            payload_sizes: tails
+                .map(|(key, object)| (key.1, object.data.len() as u64))
+                .collect(),
+        }
+    }
+
+    fn get_budget_mut(&mut self, process: ProcessId, request: &StoreRequest) -> &mut RetryBudget {
+        let kind = std::mem::discriminant(request);
+        self.budgets.entry((process, kind)).or_default()
+    }
+
+    fn apply_request(&mut self, request: StoreRequest) -> StoreReply {
+        match request {
+            StoreRequest::PutSegment(timeline, segment, data)
+            | StoreRequest::CompareSegment(timeline, segment, data, _) => {
+                if *self
+                    .segments
+                    .entry((timeline, segment))
+                    .or_insert(data.clone())
+                    != data
+                {
+                    return StoreReply::Conflict;
+                }
+            }
+            StoreRequest::PutTail(node, tail, object) => {
+                drop(self.tails.insert((node, tail), object))
+            }
+            StoreRequest::PutIntent(node, intent) => drop(self.intents.insert((node, intent))),
+            StoreRequest::DeleteTail(node, tail) => {
+                self.tails.remove(&(node, tail));
+                self.intents
+                    .retain(|key| (key.0, key.1.tail) != (node, tail));
+            }
+            StoreRequest::FindSegmentsEnd(timeline, start_lsn) => {
+                let last_key = self.segments.keys().rfind(|key| key.0 == timeline);
+                let end_lsn = last_key.map(|(_, index)| Lsn((index.0 + 1) * SEGMENT_BYTES));
+                return StoreReply::SegmentsEnd(end_lsn.unwrap_or(start_lsn));
+            }
+            StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node)),
+            StoreRequest::VerifySegment(..)
+            | StoreRequest::VerifyManifest(..)
+            | StoreRequest::DelegateComparison(..)
+            | StoreRequest::Probe
+            | StoreRequest::CommitChanges(_) => {}
+            StoreRequest::ReadManifest(task) => {
+                return StoreReply::Manifest(self.manifests[&to_timeline(task.shard)].clone());
+            }
+            StoreRequest::Claim(task, manifest) | StoreRequest::Checkpoint(task, manifest) => {
+                let latest = self.manifests.entry(to_timeline(task.shard)).or_default();
+                if manifest.number == latest.number + 1 {
+                    *latest = manifest;
+                } else if *latest != manifest {
+                    return StoreReply::Conflict;
+                }
+            }
+        }
+        StoreReply::Success
+    }
+}
+
+impl World {
+    /// Answers with [`Input::StoreReply`].
+    pub(crate) fn send_store_request(&mut self, process: ProcessId, request: StoreRequest) {
+        let (now, budgeted) = (Instant::ZERO + self.now, request.to_budgeted_request());
+        let budget = self.store.get_budget_mut(process, &request);
+        if budget.admit_request(now, budgeted) == Admission::Refused {
+            self.coverage.count_path("store.over_budget");
+            let reply = Input::StoreReply(request, StoreReply::Failure);
+            return self.schedule_input(TRIAL_INTERVAL, process, reply);
+        }
+        let latency = self.draw_latency() + self.reserve_link(process.node, budgeted.body_bytes);
+        let (effect_delay, has_failed) = match self.find_store_fault(process.node) {
+            Some(StoreFault::Refusal) => (None, true),
+            Some(StoreFault::LostReply) => (Some(latency), true),
+            Some(StoreFault::Latency(delay)) => (Some(delay), false),
+            Some(StoreFault::Intermittent) if self.rng.random() => (
+                self.rng
+                    .random::<bool>()
+                    .then(|| self.draw_duration(MAX_LATE_DELAY)),
+                true,
+            ),
+            Some(StoreFault::Intermittent) | None => (Some(latency), false),
+        };
+        (self.store.get_budget_mut(process, &request)).record_result(now, budgeted, !has_failed);
+        if let Some(delay) = effect_delay {
+            self.schedule_event(
+                delay,
+                Event::Store(request.clone(), (!has_failed).then_some(process)),
+            );
+        }
+        if has_failed {
+            self.schedule_input(
+                latency,
+                process,
+                Input::StoreReply(request, StoreReply::Failure),
+            );
+        }
+    }
+
+    pub(crate) fn apply_store_request(&mut self, request: StoreRequest) -> StoreReply {
+        if let StoreRequest::PutSegment(timeline, segment, _) = request
+            && self.store.segments.contains_key(&(timeline, segment))
+        {
+            self.coverage.count_path("store.duplicate_upload");
+        }
+        if let StoreRequest::PutTail(..) = request {
+            self.coverage.count_path("store.tail_put");
+        }
+        if let StoreRequest::CommitChanges(changes) = &request {
+            changes
+                .iter()
+                .for_each(|change| _ = self.commit_change(change.clone()));
+        }
+        let mut reply = self.store.apply_request(request);
+        if let StoreReply::Tails(listing) = &mut reply {
+            self.omit_listed_keys(&mut listing.intents);
+            self.omit_listed_keys(&mut listing.tails);
+        }
+        reply
+    }
+
+    /// Applies the active [`WrongAnswer`] to the result of a listing.
+    pub(crate) fn omit_listed_keys<Key>(&mut self, keys: &mut Vec<Key>) {
+        keys.retain(|_| {
+            !self.draw_wrong_answer(WrongAnswer::EmptyListing, WrongAnswer::IncompleteListing)
+        });
+    }
+
+    /// Returns whether a GET or HEAD of an existing object returns 404 now.
+    pub(crate) fn draw_false_not_found(&mut self) -> bool {
+        self.draw_wrong_answer(WrongAnswer::NotFound, WrongAnswer::IntermittentNotFound)
+    }
+
+    fn draw_wrong_answer(&mut self, constant: WrongAnswer, intermittent: WrongAnswer) -> bool {
+        let is_active = |answer| self.faults.contains(&Fault::WrongAnswer(answer));
+        let is_wrong = is_active(constant) || (is_active(intermittent) && self.rng.random());
+        if is_wrong {
+            self.coverage.count_variant("wrong_answer", &constant);
+        }
+        is_wrong
+    }
+
+    /// Returns whether a read by `node` succeeds now.
+    pub(crate) fn draw_store_success(&mut self, node: NodeId) -> bool {
+        match self.find_store_fault(node) {
+            Some(StoreFault::Refusal) => false,
+            Some(StoreFault::Intermittent) => self.rng.random(),
+            _ => true,
+        }
+    }
+
+    /// Returns `None` if a part of `plan` is absent or the object store fails.
+    pub(crate) fn read_plan(&mut self, node: NodeId, plan: &ReadPlan) -> Option<Bytes> {
+        let is_local = plan
+            .parts
+            .iter()
+            .all(|part| matches!(part, ReadPart::Disk(_)));
+        if !is_local && (!self.draw_store_success(node) || self.draw_false_not_found()) {
+            return None;
+        }
+        let mut data = Vec::new();
+        for part in &plan.parts {
+            self.coverage.count_variant("read", part);
+            data.extend_from_slice(match part {
+                ReadPart::Disk(range) => self.disks[&node]
+                    .logs
+                    .get(&plan.timeline)?
+                    .read_range(range.clone())?,
+                ReadPart::Segment(range) => {
+                    let segment = self
+                        .store
+                        .segments
+                        .get(&(plan.timeline, SegmentIndex(range.start.0 / SEGMENT_BYTES)))?;
+                    &segment[(range.start.0 % SEGMENT_BYTES) as usize..]
+                        [..(range.end - range.start) as usize]
+                }
+                ReadPart::Tail(tail, range) => {
+                    &self.store.tails.get(&(node, *tail))?.data
+                        [range.start as usize..range.end as usize]
+                }
+            });
+        }
+        Some(data.into())
+    }
+
+    /// Like [`Self::read_plan`], but takes offloaded bytes that it cannot read from a peer.
+    pub(crate) fn read_or_fetch_plan(&mut self, node: NodeId, plan: &ReadPlan) -> Option<Bytes> {
+        let data = self.read_plan(node, plan);
+        if data.is_some() || !plan.has_tail() {
+            return data;
+        }
+        let membership = self.catalog.get_timeline(plan.timeline)?.membership;
+        let data = membership.iter_peers(node).find_map(|peer| {
+            let is_blocked =
+                |fault: &Fault| fault.blocks_packet(node, peer) || fault.blocks_packet(peer, node);
+            if self.faults.iter().any(is_blocked) || self.disks[&peer].marker.is_none() {
+                return None;
+            }
+            let peer_plan = self.plan_peer_read(peer, plan)?;
+            self.read_plan(peer, &peer_plan)
+                .filter(|data| self.is_committed(plan.timeline, plan.range.start, data))
+        })?;
+        self.coverage.count_path("tail.fetched");
+        Some(data)
+    }
+
+    /// Locates the range of `plan` on the disk and in the tail objects of `peer`.
+    fn plan_peer_read(&self, peer: NodeId, plan: &ReadPlan) -> Option<ReadPlan> {
+        let replicas = list_stored_replicas(&self.disks[&peer].to_stored_state()).ok()?;
+        let replica = replicas
+            .into_iter()
+            .find(|replica| replica.spec.id == plan.timeline)?;
+        let (Range { mut start, end }, mut parts) = (plan.range.clone(), Vec::new());
+        let retained_lsn = (replica.extents.first())
+            .map_or(replica.committed_range.start, |(range, ..)| range.start);
+        if start < retained_lsn {
+            parts.push(ReadPart::Segment(start..retained_lsn.min(end)));
+            start = retained_lsn.min(end);
+        }
+        for (range, tail, offset) in replica.extents {
+            if range.contains(&start) && start < end {
+                let part_end = range.end.min(end);
+                let [first, last] = [start, part_end].map(|lsn| offset + (lsn - range.start));
+                parts.push(ReadPart::Tail(tail, first..last));
+                start = part_end;
+            }
+        }
+        parts.extend((start < end).then_some(ReadPart::Disk(start..end)));
+        Some(ReadPlan {
+            parts,
+            ..plan.clone()
+        })
+    }
+
+    /// Returns the time that a [`Fault::SlowStore`] adds to a request of `node`.
+    pub(crate) fn reserve_link(&mut self, node: NodeId, body_bytes: u64) -> Duration {
+        let slow_store = self.faults.iter().find_map(|fault| match *fault {
+            Fault::SlowStore {
+                latency,
+                bytes_per_second,
+            } if LOG_NODES.contains(&node) => Some((latency, bytes_per_second)),
+            _ => None,
+        });
+        match slow_store {
+            None => Duration::ZERO,
+            Some((latency, _)) if body_bytes == 0 => latency,
+            Some((latency, bytes_per_second)) => {
+                let idle_time = self.store.link_idle_times.entry(node).or_default();
+                *idle_time = self.now.max(*idle_time)
+                    + Duration::from_micros(body_bytes * 1_000_000 / bytes_per_second);
+                *idle_time - self.now + latency
+            }
+        }
+    }
+
+    fn find_store_fault(&self, node: NodeId) -> Option<StoreFault> {
+        self.faults.iter().find_map(|fault| match *fault {
+            Fault::Store(target, fault) if target == node => Some(fault),
+            _ => None,
+        })
+    }
+}

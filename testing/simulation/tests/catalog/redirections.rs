@@ -1,0 +1,91 @@
+//! Redirects nodes to a copy of the store that somebody else has changed, and back again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::RngExt;
+use walbroker_catalog::{Batch, Catalog, Change};
+use walbroker_core::NodeId;
+
+use crate::faults::finish_seed;
+use crate::store::store_batch;
+use crate::world::{COPIED_STORE, ORIGINAL_STORE, World};
+
+const ROUND_COUNT: usize = 4;
+
+/// An even seed redirects one node beside all other faults. An odd one redirects two of at least
+/// five, which is safe only while they reach the others.
+pub(crate) fn run_seed(seed: u64) -> BTreeSet<&'static str> {
+    let mut world = World::new(seed);
+    let redirected_count = 1 + seed as usize % 2;
+    let node_count = world.rng.random_range(2 * redirected_count + 1..=6);
+    let head = world.create_cluster();
+    for index in 0..node_count {
+        world.start_process(index, Some(NodeId(index as u32)), head.clone());
+    }
+    if redirected_count == 1 {
+        world.fault_probability = world.rng.random_range(0.0..0.2);
+    }
+    for _ in 0..ROUND_COUNT {
+        world.open_ring(node_count);
+        world.create_changed_copy();
+        for store in [COPIED_STORE, ORIGINAL_STORE] {
+            for process in &mut world.processes[..redirected_count] {
+                process.store = store;
+            }
+            // The redirected nodes read the copy's batches if the original has no new one.
+            let idle_duration = world.draw_duration(4000);
+            world.advance_time(idle_duration);
+            for _ in 0..world.rng.random_range(0..15) {
+                world.send_request();
+                if world.draw_fault() {
+                    world.inject_fault();
+                }
+                world.advance_time(Duration::from_millis(100));
+            }
+        }
+    }
+    finish_seed(world, node_count)
+}
+
+impl World {
+    fn create_changed_copy(&mut self) {
+        let mut copy = self.stores[ORIGINAL_STORE].clone();
+        let batches = Vec::from_iter(copy.values().map(|stored| Batch::clone(&stored.batch)));
+        let mut catalog = Catalog::new(batches[0].cluster);
+        catalog.apply_batches(&batches).unwrap();
+        for _ in 0..self.rng.random_range(0..4) {
+            let mut batch = catalog
+                .plan_batch([Change::AdvanceGeneration(NodeId(2))])
+                .unwrap();
+            batch.id = Some(self.rng.random::<u128>().into());
+            catalog.apply_batches(std::slice::from_ref(&batch)).unwrap();
+            copy.insert(batch.version.0, store_batch(batch.into(), false));
+        }
+        self.stores[COPIED_STORE] = copy;
+    }
+}
+
+/// They cannot tell that from a third node on the copy.
+#[test]
+fn known_issue_two_of_three_nodes_on_a_copy_apply_its_batches() {
+    let mut world = World::new(0);
+    let head = world.create_cluster();
+    for index in 0..3 {
+        world.start_process(index, Some(NodeId(index as u32)), head.clone());
+    }
+    world.open_ring(3);
+    world.checker.excused_indexes = vec![0, 1, 2];
+    while world.stores[COPIED_STORE].len() <= world.stores[ORIGINAL_STORE].len() {
+        world.create_changed_copy();
+    }
+    for process in &mut world.processes[..2] {
+        process.store = COPIED_STORE;
+    }
+    world.advance_time(Duration::from_secs(10));
+    let shows = world.processes[0].chain.get_head().get_version() > head.get_version();
+    assert!(
+        shows,
+        "known issue no longer shows: two of three nodes apply no batch of their copy; remove it from the README and invert this test"
+    );
+}

@@ -1,0 +1,134 @@
+//! The object store and its copy, with their faults.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use walbroker_catalog::chain::{BatchRead, ChainAction, CommitInputs, ReadEnd, StoredBatch};
+use walbroker_catalog::{Batch, CatalogPosition};
+
+use crate::world::{ProcessId, World};
+
+/// Only the length of a stored form matters.
+static CONTENT: [u8; 1 << 20] = [0; 1 << 20];
+
+pub(crate) fn store_batch(batch: Arc<Batch>, is_large: bool) -> StoredBatch {
+    let byte_count = if is_large { CONTENT.len() } else { 100 };
+    let encoded = Bytes::from_static(&CONTENT[..byte_count]);
+    StoredBatch { batch, encoded }
+}
+
+impl World {
+    pub(crate) fn start_store_request(&mut self, process: ProcessId, action: ChainAction) {
+        let (store, delay) = (
+            self.processes[process.index].store,
+            self.draw_store_latency(),
+        );
+        self.schedule_event(delay, move |world| {
+            let (has_failed, delay) = (world.draw_fault(), world.draw_store_latency());
+            match action {
+                ChainAction::Read(read) => {
+                    let result = (!has_failed).then(|| world.read_batches(process, store, read));
+                    world.schedule_input(delay, process, |chain, now| {
+                        _ = chain.handle_read(now, result)
+                    });
+                }
+                ChainAction::ReadCommitInputs {
+                    catalog, versions, ..
+                } => {
+                    world
+                        .paths
+                        .extend((!versions.is_empty()).then_some("history_read"));
+                    let has_failed =
+                        has_failed || !world.has_position(store, catalog.get_position());
+                    let read_batch =
+                        |version| Some(Batch::clone(&world.stores[store].get(&version)?.batch));
+                    let batches = versions.map(read_batch).collect::<Option<_>>();
+                    let inputs = batches.filter(|_| !has_failed).map(|batches| CommitInputs {
+                        batches,
+                        ..CommitInputs::default()
+                    });
+                    world.schedule_input(delay, process, |chain, now| {
+                        chain.handle_commit_inputs(now, inputs)
+                    });
+                }
+                ChainAction::Create(batch) => {
+                    let batch = store_batch(batch, world.rng.random_bool(0.1));
+                    let winner = (!has_failed).then(|| world.create_batch(store, batch.clone()));
+                    // The loser of a race reads the winner's batch in another round trip.
+                    let has_lost =
+                        (winner.as_ref()).is_some_and(|it| it.batch.id != batch.batch.id);
+                    let latency = world.store_latency.filter(|_| has_lost);
+                    let delay = delay + 2 * latency.unwrap_or_default();
+                    if has_failed && world.rng.random_bool(0.7) {
+                        // Without a delay, only the reply is lost.
+                        let delay = world.draw_duration(3000) * world.rng.random_range(0..2);
+                        world.paths.insert("late_put");
+                        world.schedule_event(delay, move |world| {
+                            _ = world.create_batch(store, batch)
+                        });
+                    }
+                    world.schedule_input(delay, process, |chain, now| {
+                        chain.handle_creation(now, winner)
+                    });
+                }
+                action => unreachable!("{action:?} is not a store request"),
+            }
+        });
+    }
+
+    fn draw_store_latency(&mut self) -> Duration {
+        let max_millis = if self.draw_fault() { 1000 } else { 25 };
+        (self.store_latency).unwrap_or_else(|| self.draw_duration(max_millis))
+    }
+
+    fn create_batch(&mut self, store: usize, stored: StoredBatch) -> StoredBatch {
+        self.stores[store]
+            .entry(stored.batch.version.0)
+            .or_insert(stored)
+            .clone()
+    }
+
+    fn has_position(&self, store: usize, position: CatalogPosition) -> bool {
+        let stored = self.stores[store].get(&position.version.0);
+        stored.is_some_and(|stored| position.matches_batch(&stored.batch))
+    }
+
+    /// The store never gives one process two false 404s in a row.
+    fn read_batches(
+        &mut self,
+        process: ProcessId,
+        store: usize,
+        read: BatchRead,
+    ) -> (Vec<StoredBatch>, ReadEnd) {
+        let mut batches = Vec::new();
+        if read
+            .predecessor
+            .is_some_and(|position| !self.has_position(store, position))
+        {
+            self.paths.insert("pending_discarded");
+            return (batches, ReadEnd::Diverged);
+        }
+        for version in read.versions {
+            let Some(stored) = self.stores[store].get(&version).cloned() else {
+                self.misinformed_processes.remove(&process);
+                return (batches, ReadEnd::Absent);
+            };
+            if self.draw_fault() && self.misinformed_processes.insert(process) {
+                self.paths.insert("false_absence");
+                return (batches, ReadEnd::Absent);
+            }
+            let byte_count = stored.encoded.len() as u64;
+            if read
+                .max_bytes
+                .is_some_and(|max_bytes| byte_count > max_bytes)
+            {
+                self.paths.insert("oversized");
+                return (batches, ReadEnd::Oversized(byte_count));
+            }
+            batches.push(stored);
+        }
+        (batches, ReadEnd::Complete)
+    }
+}
