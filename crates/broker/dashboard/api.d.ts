@@ -1,4 +1,4 @@
-/** The JSON form of the query responses in broker.proto and of `core::health`, as far as the page uses them. */
+/** The JSON form of the query responses in broker.proto and of `walbroker-health`, as far as the page uses them. */
 
 export type Metric = "retained" | "upload_lag" | "delivery_lag";
 

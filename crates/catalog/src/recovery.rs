@@ -515,7 +515,7 @@ mod tests {
         let survivors = [0, 3].map(|count| find_surviving_conflicts(true, count));
         assert!(
             survivors == [[false; 3], [true, true, false]],
-            "known issue no longer shows: the survivors are {survivors:?}; remove it from the README and invert this test"
+            "known issue no longer shows: the survivors are {survivors:?}; remove it from docs/known-issues.md and invert this test"
         );
     }
 
@@ -528,7 +528,7 @@ mod tests {
             let survivors = find_survivors(1 - index);
             assert!(
                 survivors == [false; 3],
-                "known issue no longer shows: a change of the shorter chain {index} survives ({survivors:?}); remove it from the README and invert this test"
+                "known issue no longer shows: a change of the shorter chain {index} survives ({survivors:?}); remove it from docs/known-issues.md and invert this test"
             );
         }
     }

@@ -423,7 +423,7 @@ mod tests {
         };
         assert!(
             cache.get_page(page).unwrap().lsn < view.find_page_lsn(page),
-            "known issue no longer shows: a lagging follower's page stays current; remove it from the README and invert this test"
+            "known issue no longer shows: a lagging follower's page stays current; remove it from docs/known-issues.md and invert this test"
         );
     }
 

@@ -477,7 +477,7 @@ async fn known_issue_full_account_ends_a_slow_reader() {
     });
     assert!(
         sessions.await == [session],
-        "known issue no longer shows: the slow session stays open; remove it from the README and invert this test"
+        "known issue no longer shows: the slow session stays open; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -1,6 +1,6 @@
 //! The cost of the log codec, the writers and the reader, against three log node processes.
 //!
-//! `cargo bench -p walbroker --bench log_client -- [--tls]`
+//! `cargo bench -p walbroker-end-to-end --bench log_client -- [--tls]`
 
 mod log_cluster;
 

@@ -1,6 +1,6 @@
 //! pgbench with walbroker as the synchronous standby, beside PostgreSQL's own quorum commit.
 //!
-//! `cargo bench -p walbroker --bench postgres -- --clients 1,8,32`
+//! `cargo bench -p walbroker-end-to-end --bench postgres -- --clients 1,8,32`
 
 mod log_cluster;
 

@@ -319,6 +319,6 @@ async fn known_issue_failed_publish_that_is_not_repeated_loses_is_new_session() 
     assert!(publish_lsn(1).await.unwrap());
     assert!(
         !publish_lsn(2).await.unwrap(),
-        "known issue no longer shows: the next call has the flag; remove it from the README and invert this test"
+        "known issue no longer shows: the next call has the flag; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -1,4 +1,4 @@
-//! `cargo test -p walbroker-core placement -- --nocapture` prints the figures of each fleet.
+//! `cargo test -p walbroker-catalog placement -- --nocapture` prints the figures of each fleet.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 

@@ -175,6 +175,6 @@ fn known_issue_lagging_replica_fences_a_consumer_that_has_returned() {
     cluster.deliver_catalog(&NODES);
     assert!(
         is_fenced(&mut cluster),
-        "known issue no longer shows: the returned consumer keeps its stream; remove it from the README and invert this test"
+        "known issue no longer shows: the returned consumer keeps its stream; remove it from docs/known-issues.md and invert this test"
     );
 }

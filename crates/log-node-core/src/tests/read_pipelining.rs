@@ -98,6 +98,6 @@ fn store_read_is_not_shortened_before_the_last_eighth_of_a_share() {
 fn known_issue_store_read_is_too_short_for_read_ahead_in_the_last_eighth_of_a_share() {
     assert!(
         admit_store_read(28 << 20) == 128 << 10,
-        "known issue no longer shows: the store read is not shortened to 128 KiB; remove it from the README and invert this test"
+        "known issue no longer shows: the store read is not shortened to 128 KiB; remove it from docs/known-issues.md and invert this test"
     );
 }

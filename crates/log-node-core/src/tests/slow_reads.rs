@@ -190,7 +190,7 @@ fn known_issue_delivery_waits_for_the_disk_read_of_uncompared_bytes() {
     assert_eq!(
         get_commit_lsn(&mut cluster),
         Lsn(0),
-        "known issue no longer shows: a replica commits before it has read its uncompared bytes; remove it from the README and invert this test"
+        "known issue no longer shows: a replica commits before it has read its uncompared bytes; remove it from docs/known-issues.md and invert this test"
     );
     complete_read(&mut cluster, 0..60, 1);
     assert_eq!(get_commit_lsn(&mut cluster), Lsn(100));

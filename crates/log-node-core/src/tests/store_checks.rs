@@ -136,6 +136,6 @@ fn known_issue_empty_timelines_wait_for_store_checks_after_the_loss_of_every_dis
     assert_eq!(count_verified_replicas(&mut cluster), TIMELINE_COUNT);
     assert!(
         shows,
-        "known issue no longer shows: empty replicas do not queue for store checks; remove it from the README and invert this test"
+        "known issue no longer shows: empty replicas do not queue for store checks; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -422,6 +422,6 @@ fn known_issue_server_gets_no_exit_permit_while_all_others_restart_slowly() {
     (0..timeout_steps).for_each(|_| simulation.run_step());
     assert!(
         simulation.processes.len() == 1 && simulation.start_steps.len() == 1,
-        "known issue no longer shows: the last server does not reach its timeout; remove it from the README and invert this test"
+        "known issue no longer shows: the last server does not reach its timeout; remove it from docs/known-issues.md and invert this test"
     );
 }

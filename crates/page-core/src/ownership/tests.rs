@@ -392,7 +392,7 @@ fn known_issue_idle_server_evicts_its_peer_while_all_run_uploads_fail() {
     fleet.run_rounds(100, |_, _| true);
     assert!(
         fleet.get_shard_counts() == [0, 32],
-        "known issue no longer shows: a server that has written no run takes no shard; remove it from the README and invert this test"
+        "known issue no longer shows: a server that has written no run takes no shard; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -194,7 +194,7 @@ mod tests {
         let result = store.create_object(&key, encode_batch(&snapshot)).await;
         assert!(
             matches!(result, Err(StoreError::Mismatch { .. })),
-            "known issue no longer shows: remove it from the README and invert this test"
+            "known issue no longer shows: remove it from docs/known-issues.md and invert this test"
         );
     }
 }

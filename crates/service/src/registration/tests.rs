@@ -149,6 +149,6 @@ async fn clone_with_the_address_of_the_original_is_refused() {
 async fn known_issue_clone_with_the_address_of_the_original_takes_its_id_if_it_reaches_no_node() {
     assert!(
         register_clone(false).await.is_none(),
-        "known issue no longer shows: the clone is refused; remove it from the README and invert this test"
+        "known issue no longer shows: the clone is refused; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -151,7 +151,7 @@ async fn known_issue_declared_loss_beside_an_old_disk_is_silent_until_the_remove
     let shows = lose_commit_and_start_removed_node(false).await;
     assert!(
         shows,
-        "known issue no longer shows: reads return a shorter log after a declared loss; remove it from the README and invert this test"
+        "known issue no longer shows: reads return a shorter log after a declared loss; remove it from docs/known-issues.md and invert this test"
     );
 }
 

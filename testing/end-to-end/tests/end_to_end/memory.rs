@@ -178,6 +178,6 @@ async fn known_issue_waiting_reads_exceed_the_stated_memory_of_a_page_server() {
     let peak_mib = node.read_usage().unwrap().peak_rss_bytes >> 20;
     assert!(
         peak_mib > STATED_MIB,
-        "known issue no longer shows: the server peaked at {peak_mib} MiB; remove it from the README and invert this test"
+        "known issue no longer shows: the server peaked at {peak_mib} MiB; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -251,7 +251,7 @@ async fn uncompared_block_is_repaired_by_its_checksum_beside_a_dead_node() {
 async fn known_issue_uncompared_block_without_its_checksum_is_not_repaired_beside_a_dead_node() {
     assert!(
         !repair_uncompared_block(4096).await,
-        "known issue no longer shows: a node reopens its disk for an overwritten block that only the writer knows to be committed; remove it from the README and invert this test"
+        "known issue no longer shows: a node reopens its disk for an overwritten block that only the writer knows to be committed; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -236,7 +236,7 @@ async fn known_issue_loss_of_every_disk_restarts_a_timeline_without_a_stored_seg
     };
     assert!(
         shows,
-        "known issue no longer shows: the timeline does not restart at LSN 0 without an alarm; remove it from the README and invert this test"
+        "known issue no longer shows: the timeline does not restart at LSN 0 without an alarm; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -46,6 +46,6 @@ fn known_issue_busy_committer_starves_another_committer() {
     assert!(head.get_timeline(id.into()).is_some());
     assert!(
         shows,
-        "known issue no longer shows: a committer wins a race within 15 s beside a busy one; remove it from the README and invert this test"
+        "known issue no longer shows: a committer wins a race within 15 s beside a busy one; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -86,6 +86,6 @@ fn known_issue_two_of_three_nodes_on_a_copy_apply_its_batches() {
     let shows = world.processes[0].chain.get_head().get_version() > head.get_version();
     assert!(
         shows,
-        "known issue no longer shows: two of three nodes apply no batch of their copy; remove it from the README and invert this test"
+        "known issue no longer shows: two of three nodes apply no batch of their copy; remove it from docs/known-issues.md and invert this test"
     );
 }

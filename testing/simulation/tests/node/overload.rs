@@ -202,7 +202,7 @@ fn known_issue_slow_consumer_slows_no_writer_below_8_mib_per_second() {
     fleet.run_steps(2000, 0..1);
     assert!(
         fleet.sum_committed_bytes(0..1) - start_bytes > 14 << 20,
-        "known issue no longer shows: the writer's rate keeps falling; remove it from the README and invert this test"
+        "known issue no longer shows: the writer's rate keeps falling; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -217,7 +217,7 @@ fn known_issue_many_sessions_exceed_the_rate_of_a_slow_consumer() {
     assert!(mib_per_second < 32, "{mib_per_second} MiB/s");
     assert!(
         mib_per_second >= 16,
-        "known issue no longer shows: 32 sessions commit {mib_per_second} MiB/s; remove it from the README and invert this test"
+        "known issue no longer shows: 32 sessions commit {mib_per_second} MiB/s; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -406,7 +406,7 @@ fn known_issue_session_of_many_timelines_starves_another_at_a_tenant_limit() {
     let byte_count = fleet.sum_committed_bytes(3000..3001) - start_bytes;
     assert!(
         byte_count < 2 << 20,
-        "known issue no longer shows: the session commits {byte_count} bytes of its 5 MiB; remove it from the README and invert this test"
+        "known issue no longer shows: the session commits {byte_count} bytes of its 5 MiB; remove it from docs/known-issues.md and invert this test"
     );
 }
 

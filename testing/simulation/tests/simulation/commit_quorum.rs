@@ -308,7 +308,7 @@ fn known_issue_three_contents_stop_delivery_until_a_disk_is_replaced() {
     check_timeline_is_usable(&mut simulation);
     assert!(
         shows,
-        "known issue no longer shows: three contents stop the commits with an alarm; remove it from the README and invert this test"
+        "known issue no longer shows: three contents stop the commits with an alarm; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -511,7 +511,7 @@ fn known_issue_second_content_is_served_after_a_disk_loss_beside_a_holder_in_an_
     simulation.run_seconds(20);
     assert!(
         read_bytes(&mut simulation, replaced, 100) == [8; 8],
-        "known issue no longer shows: a second content replaces one that a lost disk has served; remove it from the README and invert this test"
+        "known issue no longer shows: a second content replaces one that a lost disk has served; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -595,7 +595,7 @@ fn known_issue_second_restart_behind_two_contents_needs_a_repair() {
     let shows = get_commit_lsns(&simulation) == [100; 3];
     assert!(
         shows,
-        "known issue no longer shows: the timeline commits after a second restart; remove it from the README and invert this test"
+        "known issue no longer shows: the timeline commits after a second restart; remove it from docs/known-issues.md and invert this test"
     );
     simulation.repair_timeline(TIMELINE, Lsn(112));
     simulation.wait_until(30, |it| get_commit_lsns(it) == [112; 3]);
@@ -622,7 +622,7 @@ fn known_issue_idle_replica_without_a_peer_or_a_broker_misses_a_late_checkpoint(
     simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: the idle replica trims; remove it from the README and invert this test"
+        "known issue no longer shows: the idle replica trims; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -826,7 +826,7 @@ fn known_issue_replicas_without_a_link_commit_nothing_unless_a_client_forwards()
     simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: two replicas without a link or a client serve no new commit; remove it from the README and invert this test"
+        "known issue no longer shows: two replicas without a link or a client serve no new commit; remove it from docs/known-issues.md and invert this test"
     );
 }
 

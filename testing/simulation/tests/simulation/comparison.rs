@@ -204,7 +204,7 @@ fn known_issue_catch_up_without_the_store_needs_space_for_a_segment() {
     });
     assert!(
         shows,
-        "known issue no longer shows: a replica catches up without the store or space for a copy; remove it from the README and invert this test"
+        "known issue no longer shows: a replica catches up without the store or space for a copy; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -323,7 +323,7 @@ fn known_issue_unconfirmed_segment_needs_space_or_the_store() {
     simulation.wait_until(60, is_last_append_committed);
     assert!(
         shows,
-        "known issue no longer shows: a replica with an unconfirmed segment catches up without the store or space for a copy; remove it from the README and invert this test"
+        "known issue no longer shows: a replica with an unconfirmed segment catches up without the store or space for a copy; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -372,7 +372,7 @@ fn known_issue_catch_up_over_offloaded_bytes_needs_the_store() {
     assert!(!is_blocked(64 * SEGMENT_BYTES, 0));
     assert!(
         is_blocked(1500, 2),
-        "known issue no longer shows: a replica catches up over offloaded bytes without the store; remove it from the README and invert this test"
+        "known issue no longer shows: a replica catches up over offloaded bytes without the store; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -441,6 +441,6 @@ fn known_issue_detached_segments_fill_the_disk_budget_during_a_store_outage() {
     assert!(!is_other_timeline_blocked(false));
     assert!(
         is_other_timeline_blocked(true),
-        "known issue no longer shows: detached segments block no commit of another timeline; remove it from the README and invert this test"
+        "known issue no longer shows: detached segments block no commit of another timeline; remove it from docs/known-issues.md and invert this test"
     );
 }

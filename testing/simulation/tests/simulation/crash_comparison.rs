@@ -98,7 +98,7 @@ fn known_issue_comparison_of_a_stored_prefix_after_a_crash_needs_the_store() {
     restore_store(&mut simulation);
     assert!(
         commit_lsn < Lsn(900),
-        "known issue no longer shows: a restarted replica serves bytes that its peers have trimmed within a segment; remove it from the README and invert this test"
+        "known issue no longer shows: a restarted replica serves bytes that its peers have trimmed within a segment; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -312,6 +312,6 @@ fn known_issue_election_needs_a_link_between_two_unequal_replicas() {
     let shows = simulation.get_count("writer.Opened") == 1;
     assert!(
         shows,
-        "known issue no longer shows: no writer opens on two unequal replicas that cannot reach each other; remove it from the README and invert this test"
+        "known issue no longer shows: no writer opens on two unequal replicas that cannot reach each other; remove it from docs/known-issues.md and invert this test"
     );
 }

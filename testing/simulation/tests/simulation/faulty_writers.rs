@@ -186,7 +186,7 @@ fn known_issue_false_commit_is_served_beside_a_member_of_the_previous_release() 
         && !simulation.has_committed_content(MISLED, TIMELINE);
     assert!(
         shows,
-        "known issue no longer shows: a replica calls bytes committed that the log has replaced; remove it from the README and invert this test"
+        "known issue no longer shows: a replica calls bytes committed that the log has replaced; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -206,6 +206,6 @@ fn known_issue_false_commit_during_two_reboots_raises_an_alarm() {
     simulation.run_seconds(20);
     assert!(
         simulation.get_count("event.AlarmRaised") > 0,
-        "known issue no longer shows: a false commit during two reboots stops the timeline; remove it from the README and invert this test"
+        "known issue no longer shows: a false commit during two reboots stops the timeline; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -109,7 +109,7 @@ fn known_issue_range_that_every_replica_has_lost_blocks_a_move() {
         .contains(&SPARE_NODE);
     assert!(
         shows,
-        "known issue no longer shows: a move ends despite a lost extent; remove it from the README and invert this test"
+        "known issue no longer shows: a move ends despite a lost extent; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -44,7 +44,7 @@ fn known_issue_backlog_of_a_store_outage_misses_the_upload_limit() {
     simulation.wait_until(300, is_stored);
     assert!(
         shows,
-        "known issue no longer shows: the backlog is stored in 30 s; remove it from the README and invert this test"
+        "known issue no longer shows: the backlog is stored in 30 s; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -65,7 +65,7 @@ fn known_issue_superseded_holder_uploads_a_duplicate() {
     simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: the store gets one upload; remove it from the README and invert this test"
+        "known issue no longer shows: the store gets one upload; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -92,7 +92,7 @@ fn known_issue_delivery_stops_at_the_memory_limit_while_checkpoints_fail() {
     simulation.wait_until(300, is_delivered);
     assert!(
         shows,
-        "known issue no longer shows: delivery continues without checkpoints; remove it from the README and invert this test"
+        "known issue no longer shows: delivery continues without checkpoints; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -119,6 +119,6 @@ fn known_issue_delivery_is_late_while_packets_take_seconds() {
     assert!(run_source_restart(Duration::from_secs(1)));
     assert!(
         !run_source_restart(Duration::from_secs(6)),
-        "known issue no longer shows: delivery resumes in 10 s; remove it from the README and invert this test"
+        "known issue no longer shows: delivery resumes in 10 s; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -52,6 +52,6 @@ fn uncommitted_tail_fits_the_smallest_budget_of_its_members() {
 fn known_issue_tail_blocks_an_election_after_a_budget_falls_below_it() {
     assert!(
         !run_election_after_long_tail(false),
-        "known issue no longer shows: the election completes; remove it from the README and invert this test"
+        "known issue no longer shows: the election completes; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -53,7 +53,7 @@ fn known_issue_uploads_need_a_link_between_two_replicas() {
     simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: two replicas without a link upload a segment; remove it from the README and invert this test"
+        "known issue no longer shows: two replicas without a link upload a segment; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -73,7 +73,7 @@ fn known_issue_burst_misses_the_upload_limit_with_few_parallel_uploads() {
     assert!(is_stored_in_time(256));
     assert!(
         !is_stored_in_time(1),
-        "known issue no longer shows: the burst is stored within 30 s; remove it from the README and invert this test"
+        "known issue no longer shows: the burst is stored within 30 s; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -213,6 +213,6 @@ fn known_issue_source_that_missed_an_election_delivers_its_committed_bytes() {
     fixture.run_millis(100);
     assert!(
         fixture.applied_lsns[&TIMELINE] == Lsn(200),
-        "known issue no longer shows: the old term's source delivers nothing; remove it from the README and invert this test"
+        "known issue no longer shows: the old term's source delivers nothing; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -116,6 +116,6 @@ async fn known_issue_listing_from_isolated_nodes_is_outdated() {
     let [listing, _] = list_timelines(&fixture, ISOLATED_NODES[0]).await;
     assert!(
         !listing.contains(&timeline.to_string()),
-        "known issue no longer shows: the listing is current; remove it from the README and invert this test"
+        "known issue no longer shows: the listing is current; remove it from docs/known-issues.md and invert this test"
     );
 }

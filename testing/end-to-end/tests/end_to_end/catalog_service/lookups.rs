@@ -58,7 +58,7 @@ async fn known_issue_listing_omits_a_timeline_that_the_store_hides_while_no_node
     let listing = expect_warning(command, "no node answers").await;
     assert!(
         !listing.contains(&timeline.to_string()),
-        "known issue no longer shows: the listing has the timeline; remove it from the README and invert this test"
+        "known issue no longer shows: the listing has the timeline; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -135,7 +135,7 @@ async fn known_issue_uploads_stay_unconfirmed_while_only_one_node_reaches_the_st
     wait_until("the upload is confirmed", is_uploaded).await;
     assert!(
         shows,
-        "known issue no longer shows: one node with the store advances uploaded_lsn; remove it from the README and invert this test"
+        "known issue no longer shows: one node with the store advances uploaded_lsn; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -157,7 +157,7 @@ async fn known_issue_catalog_changes_fail_while_only_one_node_reaches_the_store(
     let shows = result.is_err_and(|error| error.is_transient());
     assert!(
         shows,
-        "known issue no longer shows: one node with the store commits a change; remove it from the README and invert this test"
+        "known issue no longer shows: one node with the store commits a change; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -251,7 +251,7 @@ async fn known_issue_node_without_a_disk_exits_while_the_store_hides_the_whole_c
     let shows = start_and_check_exit(&mut cluster, name, "holds no cluster catalog").await;
     assert!(
         shows,
-        "known issue no longer shows: the page server waits for the catalog; remove it from the README and invert this test"
+        "known issue no longer shows: the page server waits for the catalog; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -102,7 +102,7 @@ async fn known_issue_page_of_an_isolated_broker_shows_running_nodes_as_down() {
         .is_ok();
     assert!(
         shows,
-        "known issue no longer shows: an isolated broker's page is not critical; remove it from the README and invert this test"
+        "known issue no longer shows: an isolated broker's page is not critical; remove it from docs/known-issues.md and invert this test"
     );
 }
 

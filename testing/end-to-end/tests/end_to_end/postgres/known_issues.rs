@@ -24,7 +24,7 @@ async fn known_issue_standby_ahead_of_the_promoted_one_does_not_follow() {
         && read_server_log(&standby).contains("does not contain minimum recovery point");
     assert!(
         shows,
-        "known issue no longer shows: a standby with pages from beyond the promotion follows it; remove it from the README and invert this test"
+        "known issue no longer shows: a standby with pages from beyond the promotion follows it; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -47,7 +47,7 @@ async fn known_issue_cancelled_commit_succeeds_and_is_lost() {
     let shows = result.is_ok() && recover_rows(backup, "").await == "1";
     assert!(
         shows,
-        "known issue no longer shows: a cancelled commit fails or is recovered; remove it from the README and invert this test"
+        "known issue no longer shows: a cancelled commit fails or is recovered; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -78,7 +78,7 @@ async fn known_issue_new_ingest_needs_the_store_after_a_crash_of_the_primary() {
     .await;
     assert!(
         shows,
-        "known issue no longer shows: a new ingest streams without reading trimmed WAL; remove it from the README and invert this test"
+        "known issue no longer shows: a new ingest streams without reading trimmed WAL; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -91,7 +91,7 @@ async fn known_issue_rewind_fails_after_a_backup_without_the_history_file() {
         .is_err_and(|error| error.to_string().contains("could not find common ancestor"));
     assert!(
         shows,
-        "known issue no longer shows: pg_rewind returns {result:?}; remove it from the README and invert this test"
+        "known issue no longer shows: pg_rewind returns {result:?}; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -105,7 +105,7 @@ async fn known_issue_former_primary_keeps_its_slot_as_a_standby() {
     let shows = list_slots(&standby).await == slot;
     assert!(
         shows,
-        "known issue no longer shows: a former primary loses its slot; remove it from the README and invert this test"
+        "known issue no longer shows: a former primary loses its slot; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -134,7 +134,7 @@ async fn known_issue_two_standbys_with_one_name_confirm_commits_after_a_seal() {
         fixture.primary.run_query(sql).await.is_ok() && recover_rows(backup, "").await == "1";
     assert!(
         shows,
-        "known issue no longer shows: the sealed primary's commit fails or is recovered; remove it from the README and invert this test"
+        "known issue no longer shows: the sealed primary's commit fails or is recovered; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -227,6 +227,6 @@ async fn expect_known_refusal(fixture: &Fixture, standby: &LocalPostgres, messag
         .is_err_and(|error| error.to_string().contains(message));
     assert!(
         shows,
-        "known issue no longer shows: failover returns {result:?}; remove it from the README and invert this test"
+        "known issue no longer shows: failover returns {result:?}; remove it from docs/known-issues.md and invert this test"
     );
 }

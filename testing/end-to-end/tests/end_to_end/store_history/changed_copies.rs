@@ -191,7 +191,7 @@ async fn known_issue_lone_node_that_registers_on_a_copy_refuses_the_original() {
     let result = cluster.start_node(LOG_NODES[0]).await;
     assert!(
         result.is_err_and(|error| format!("{error:#}").contains(RESTORED_STORE_MESSAGE)),
-        "known issue no longer shows: the node accepts the original store; remove it from the README and invert this test"
+        "known issue no longer shows: the node accepts the original store; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -206,7 +206,7 @@ async fn known_issue_two_nodes_apply_a_deletion_from_a_renamed_copy_while_the_th
     }
     let reader = fixture.client.get_reader();
     wait_until(
-        "the replica is deleted, or else the known issue no longer shows: remove it from the README and invert this test",
+        "the replica is deleted, or else the known issue no longer shows: remove it from docs/known-issues.md and invert this test",
         async || {
             let state = reader.get_replica_state(NodeId(1), fixture.timeline).await;
             matches!(state, Err(ReplicaError::Refused(Refusal::UnknownTimeline)))

@@ -133,6 +133,6 @@ async fn known_issue_client_with_a_listing_cannot_connect_to_a_lone_node_that_ha
     let result = Client::connect(&settings).await;
     assert!(
         result.is_err_and(|error| error.to_string().contains("no answer within")),
-        "known issue no longer shows: the client connects; remove it from the README and invert this test"
+        "known issue no longer shows: the client connects; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -84,6 +84,6 @@ async fn known_issue_client_changes_the_old_store_while_no_node_answers() {
     let listing = String::from_utf8(expect_success(listing, b"").await).unwrap();
     assert!(
         creation.status.success() && !listing.contains(TIMELINE),
-        "known issue no longer shows: remove it from the README and invert this test"
+        "known issue no longer shows: remove it from docs/known-issues.md and invert this test"
     );
 }

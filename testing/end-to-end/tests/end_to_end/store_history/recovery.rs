@@ -311,7 +311,7 @@ async fn known_issue_loss_of_the_newest_segment_counts_as_a_restore() {
                 });
                 assert!(
                     shows,
-                    "known issue no longer shows: a node starts after the loss of its newest segment; remove it from the README and invert this test"
+                    "known issue no longer shows: a node starts after the loss of its newest segment; remove it from docs/known-issues.md and invert this test"
                 );
                 return;
             }
@@ -466,7 +466,7 @@ async fn known_issue_former_member_deletes_the_tail_objects_of_a_recent_backup()
     }
     assert!(
         !path.exists(),
-        "known issue no longer shows: a node that misses no tail object deletes a restored one; remove it from the README and invert this test"
+        "known issue no longer shows: a node that misses no tail object deletes a restored one; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -584,7 +584,7 @@ async fn known_issue_rewritten_bytes_are_not_recovered_from_tail_objects_without
     let report = recover_store(&cluster, LOG_NODES[0]).await;
     assert!(
         report.contains("neither in the store nor on this disk"),
-        "known issue no longer shows: the recovery uses tail objects of 0.4.0; remove it from the README and invert this test"
+        "known issue no longer shows: the recovery uses tail objects of 0.4.0; remove it from docs/known-issues.md and invert this test"
     );
 }
 

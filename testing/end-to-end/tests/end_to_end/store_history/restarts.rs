@@ -275,7 +275,7 @@ async fn rebooted_disk_that_predates_an_outdated_copy_does_not_register_on_it() 
 async fn known_issue_older_disk_with_a_new_address_registers_on_an_outdated_copy() {
     assert!(
         count_batches_of_older_disk(true).await > 0,
-        "known issue no longer shows: the node leaves the copy unchanged; remove it from the README and invert this test"
+        "known issue no longer shows: the node leaves the copy unchanged; remove it from docs/known-issues.md and invert this test"
     );
 }
 

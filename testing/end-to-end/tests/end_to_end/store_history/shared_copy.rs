@@ -129,7 +129,7 @@ async fn known_issue_all_replicas_on_one_copy_trim_segments_that_the_original_la
     let shows = !fixture.has_original_segment(1);
     assert!(
         shows,
-        "known issue no longer shows: all replicas on one copy trim segments that the original lacks; remove it from the README and invert this test"
+        "known issue no longer shows: all replicas on one copy trim segments that the original lacks; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -197,7 +197,7 @@ async fn known_issue_node_without_peers_refuses_a_segment_whose_digest_it_lacks(
         let error = reader.read_replica(node, timeline, Lsn(0), 100).await.err();
         assert!(
             error.is_some(),
-            "known issue no longer shows: a lone node serves an unverified segment; remove it from the README and invert this test"
+            "known issue no longer shows: a lone node serves an unverified segment; remove it from docs/known-issues.md and invert this test"
         );
         format!("{error:?}").contains("no other log node has found")
     })

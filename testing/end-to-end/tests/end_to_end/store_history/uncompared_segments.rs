@@ -215,7 +215,7 @@ async fn known_issue_committed_segments_of_a_pruned_term_are_gone_without_a_dige
     recover_twice(&fixture.cluster, &LOG_NODES).await;
     assert!(
         !fixture.segment_paths.iter().any(|path| path.exists()),
-        "known issue no longer shows: the recovery restores the segments; remove it from the README and invert this test"
+        "known issue no longer shows: the recovery restores the segments; remove it from docs/known-issues.md and invert this test"
     );
 }
 

@@ -29,7 +29,7 @@ fn known_issue_reboot_waits_for_a_recently_silent_node() {
     run.simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: a reboot 2 s after a peer's death stops the timeline; remove it from the README and invert this test"
+        "known issue no longer shows: a reboot 2 s after a peer's death stops the timeline; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -49,7 +49,7 @@ fn known_issue_return_waits_for_the_store_or_both_peers() {
     run.simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: an excluded node without the store and one peer forms no quorum; remove it from the README and invert this test"
+        "known issue no longer shows: an excluded node without the store and one peer forms no quorum; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -67,7 +67,7 @@ fn known_issue_lost_disk_waits_beside_a_lagging_partner() {
     });
     assert!(
         shows,
-        "known issue no longer shows: a lost disk beside a lagging partner waits for the excluded node; remove it from the README and invert this test"
+        "known issue no longer shows: a lost disk beside a lagging partner waits for the excluded node; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -91,7 +91,7 @@ fn known_issue_move_blocks_two_members_during_a_store_outage() {
     run.simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: without the store, an unfinished copy stops two verified members; remove it from the README and invert this test"
+        "known issue no longer shows: without the store, an unfinished copy stops two verified members; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -110,6 +110,6 @@ fn known_issue_interrupted_start_turns_a_torn_disk_into_a_lost_one() {
     run.simulation.check_recovery();
     assert!(
         shows,
-        "known issue no longer shows: after an interrupted start, a torn disk waits for the excluded node; remove it from the README and invert this test"
+        "known issue no longer shows: after an interrupted start, a torn disk waits for the excluded node; remove it from docs/known-issues.md and invert this test"
     );
 }
