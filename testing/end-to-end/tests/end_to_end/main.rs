@@ -1,10 +1,8 @@
-//! Tests of the `walbroker` binary on clusters of real processes.
+//! Tests of the `walbroker` binary on clusters of real processes. An area with many tests has its
+//! own target, whose root is `AREA_main.rs`.
 //!
 //! The clusters use the directory store. If `WALBROKER_TEST_S3_ENDPOINT` is set, they use the bucket
 //! `walbroker-test` there, with `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY`.
-
-pub mod catalog_service;
-mod page_server;
 
 mod bad_input;
 mod broker_bench;
@@ -24,17 +22,13 @@ pub mod guide_code;
 mod health;
 mod issue_list;
 mod log_bench;
+mod log_client;
 mod main_job;
 mod memory;
 mod node_identity;
 mod recovery;
 mod repair;
-mod scenarios;
+mod security;
 mod signals;
 mod storage_faults;
-mod store_history;
 pub mod support;
-
-mod log_client;
-mod postgres;
-mod security;

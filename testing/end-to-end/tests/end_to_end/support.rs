@@ -1,14 +1,13 @@
 //! A cluster in a temporary directory, and functions that run commands against it.
 
+use std::fs::{File, TryLockError};
 use std::io::{Seek, Write};
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::process::{Command, Output};
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use walbroker_catalog::{TimelineRequest, TimelineSpec};
 use walbroker_client::Client;
 use walbroker_harness::polling::wait_with_timeout;
@@ -26,23 +25,15 @@ pub async fn wait_until(description: &str, condition: impl AsyncFnMut() -> bool)
 pub const BINARY: &str = env!("CARGO_BIN_EXE_walbroker-under-test");
 
 const CORES_PER_CLUSTER: usize = 2;
+const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PRINTED_LOG_LINE_COUNT: usize = 20;
-
-static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
-    Semaphore::new(
-        std::thread::available_parallelism()
-            .unwrap()
-            .get()
-            .div_ceil(CORES_PER_CLUSTER),
-    )
-});
 
 /// A [`LocalCluster`] that fails its test if a node has exited unexpectedly, and prints the end of
 /// each node's log when the test fails. `WALBROKER_TEST_KEEP=1` keeps its directory.
 pub struct TestCluster {
     cluster: LocalCluster,
     directory: TempDir,
-    _permit: SemaphorePermit<'static>,
+    _permit: File,
 }
 
 impl TestCluster {
@@ -146,8 +137,30 @@ impl Drop for TestCluster {
 }
 
 /// Waits until cores are free, for a test that runs a cluster other than a [`TestCluster`].
-pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
-    CLUSTER_PERMITS.acquire().await.unwrap()
+///
+/// A permit is a locked file, so all test processes of one target directory share the limit.
+pub async fn acquire_cluster_permit() -> File {
+    tokio::task::spawn_blocking(lock_permit_file).await.unwrap()
+}
+
+fn lock_permit_file() -> File {
+    let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("cluster-permits");
+    std::fs::create_dir_all(&directory).unwrap();
+    // Without the queue, the next test of the releasing process would take every free permit.
+    let queue_file = File::create(directory.join("queue")).unwrap();
+    queue_file.lock().unwrap();
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    loop {
+        for index in 0..core_count.div_ceil(CORES_PER_CLUSTER) {
+            let permit_file = File::create(directory.join(index.to_string())).unwrap();
+            match permit_file.try_lock() {
+                Ok(()) => return permit_file,
+                Err(TryLockError::WouldBlock) => {}
+                Err(TryLockError::Error(error)) => panic!("cannot lock permit {index}: {error}"),
+            }
+        }
+        std::thread::sleep(PERMIT_POLL_INTERVAL);
+    }
 }
 
 fn create_external_store() -> Option<StoreSettings> {

@@ -1,5 +1,5 @@
 //! `walbroker postgres` with a real server. These tests need `pg_config` on `PATH`:
-//! `cargo test --test end_to_end postgres:: -- --ignored`.
+//! `cargo test --test postgres -- --ignored`.
 
 mod archiving;
 mod branches;
