@@ -122,10 +122,12 @@ impl LocalCluster {
         let log_nodes = (1..=self.settings.log_node_count).map(|id| NodeName::LogNode(NodeId(id)));
         let page_servers = (0..self.settings.page_server_count)
             .map(|index| NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID + index)));
+        let gateways = (1..=self.settings.gateway_count).map(|id| NodeName::Gateway(NodeId(id)));
         for (name, index) in brokers
             .zip(0..)
             .chain(log_nodes.zip(0..))
             .chain(page_servers.zip(0..))
+            .chain(gateways.zip(0..))
         {
             self.add_node(
                 name,
@@ -162,6 +164,7 @@ impl LocalCluster {
             NodeName::Broker(_) => &settings.broker_arguments,
             NodeName::LogNode(_) => &settings.log_node_arguments,
             NodeName::PageServer(_) => &settings.page_server_arguments,
+            NodeName::Gateway(_) => &settings.gateway_arguments,
         };
         let node = LocalNode {
             name,
@@ -170,6 +173,7 @@ impl LocalCluster {
             metrics_address,
             advertised_address: None,
             broker_addresses: self.get_broker_addresses(),
+            log_node_addresses: self.get_log_node_addresses(),
             store: self.get_store_settings(),
             data_directory: directory.join(format!("data/{name}")),
             runtime_directory: self.runtime_root.get_path().join(name.to_string()),
@@ -224,15 +228,21 @@ impl LocalCluster {
 
     /// Returns the listen address of each broker.
     pub fn get_broker_addresses(&self) -> Vec<String> {
-        let brokers = self
-            .iter_nodes()
-            .filter(|node| matches!(node.name, NodeName::Broker(_)));
-        brokers.map(|node| node.address.to_string()).collect()
+        self.list_addresses(|name| matches!(name, NodeName::Broker(_)))
     }
 
     /// Returns the listen address of each log node.
     pub fn get_log_node_addresses(&self) -> Vec<String> {
-        let nodes = (self.iter_nodes()).filter(|node| matches!(node.name, NodeName::LogNode(_)));
+        self.list_addresses(|name| matches!(name, NodeName::LogNode(_)))
+    }
+
+    /// Returns the listen address of each gateway.
+    pub fn get_gateway_addresses(&self) -> Vec<String> {
+        self.list_addresses(|name| matches!(name, NodeName::Gateway(_)))
+    }
+
+    fn list_addresses(&self, is_selected: fn(NodeName) -> bool) -> Vec<String> {
+        let nodes = self.iter_nodes().filter(|node| is_selected(node.name));
         nodes.map(|node| node.address.to_string()).collect()
     }
 
@@ -260,7 +270,7 @@ impl LocalCluster {
         Ok(Client::connect(&settings).await?)
     }
 
-    /// Iterates over the brokers, then the log nodes, then the page servers.
+    /// Iterates over the brokers, the log nodes, the page servers and the gateways, in that order.
     pub fn iter_nodes(&self) -> impl Iterator<Item = &LocalNode> {
         self.nodes.values()
     }

@@ -30,13 +30,14 @@ pub enum NodeName {
     Broker(u32),
     LogNode(NodeId),
     PageServer(NodeId),
+    Gateway(NodeId),
 }
 
 impl NodeName {
-    /// Returns the node's id in the catalog. A broker has none.
+    /// Returns the node's id in the catalog. Brokers and gateways have none.
     pub fn get_node_id(self) -> Option<NodeId> {
         match self {
-            Self::Broker(_) => None,
+            Self::Broker(_) | Self::Gateway(_) => None,
             Self::LogNode(id) | Self::PageServer(id) => Some(id),
         }
     }
@@ -47,6 +48,7 @@ impl NodeName {
             Self::Broker(_) => "broker",
             Self::LogNode(_) => "log-node",
             Self::PageServer(_) => "page-server",
+            Self::Gateway(_) => "gateway",
         }
     }
 
@@ -55,6 +57,7 @@ impl NodeName {
             Self::Broker(_) => Identity::Broker,
             Self::LogNode(id) => Identity::LogNode(id),
             Self::PageServer(id) => Identity::PageServer(id),
+            Self::Gateway(id) => Identity::Gateway(id),
         }
     }
 }
@@ -63,7 +66,8 @@ impl fmt::Display for NodeName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (Self::Broker(number)
         | Self::LogNode(NodeId(number))
-        | Self::PageServer(NodeId(number))) = self;
+        | Self::PageServer(NodeId(number))
+        | Self::Gateway(NodeId(number))) = self;
         write!(formatter, "{}-{number}", self.get_subcommand())
     }
 }
@@ -87,6 +91,8 @@ pub struct LocalNode {
     /// Replaces `address` in the catalog, for example with a proxy's.
     pub advertised_address: Option<String>,
     pub broker_addresses: Vec<String>,
+    /// The log nodes that a gateway asks first.
+    pub log_node_addresses: Vec<String>,
     pub store: StoreSettings,
     pub data_directory: PathBuf,
     pub runtime_directory: PathBuf,
@@ -118,6 +124,13 @@ impl LocalNode {
         }
         if let Some(id) = self.name.get_node_id() {
             self.add_fleet_arguments(id, &mut command);
+        }
+        if let NodeName::Gateway(id) = self.name {
+            command.args([
+                format!("--id={id}"),
+                format!("--nodes={}", self.log_node_addresses.join(",")),
+                format!("--broker={}", self.broker_addresses.join(",")),
+            ]);
         }
         if let NodeName::LogNode(_) = self.name {
             command.arg("--data-directory").arg(&self.data_directory);

@@ -17,6 +17,8 @@ pub struct ClusterSettings {
     pub page_server_count: u32,
     /// The brokers have numbers from 1.
     pub broker_count: u32,
+    /// The gateways have ids from 1.
+    pub gateway_count: u32,
     /// Nodes are assigned round-robin to `rack-1`, `rack-2` and so on.
     pub rack_count: u32,
     /// `None` selects the directory store in `store/`. Static credentials reach the nodes through
@@ -32,6 +34,8 @@ pub struct ClusterSettings {
     pub log_node_arguments: Vec<String>,
     /// Further flags of every page server.
     pub page_server_arguments: Vec<String>,
+    /// Further flags of every gateway.
+    pub gateway_arguments: Vec<String>,
 }
 
 impl ClusterSettings {
@@ -43,6 +47,7 @@ impl ClusterSettings {
             log_node_count: 3,
             page_server_count: 1,
             broker_count: 1,
+            gateway_count: 0,
             rack_count: 3,
             store: None,
             use_tls: false,
@@ -50,6 +55,7 @@ impl ClusterSettings {
             broker_arguments: Vec::new(),
             log_node_arguments: Vec::new(),
             page_server_arguments: Vec::new(),
+            gateway_arguments: Vec::new(),
         }
     }
 
@@ -59,6 +65,7 @@ impl ClusterSettings {
             ("log_node_count", self.log_node_count, 3),
             ("page_server_count", self.page_server_count, 0),
             ("broker_count", self.broker_count, 1),
+            ("gateway_count", self.gateway_count, 0),
             ("rack_count", self.rack_count, 3),
         ] {
             anyhow::ensure!(

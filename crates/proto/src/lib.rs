@@ -9,6 +9,8 @@ pub mod catalog;
 
 mod common;
 
+pub mod gateway;
+
 mod health;
 
 pub mod log;

@@ -33,6 +33,9 @@ pub(crate) struct CreateArguments {
     /// Ids of the fleet's page servers, which see every tenant's progress
     #[arg(long, value_name = "IDS", value_delimiter = ',', value_parser = parse_id_range)]
     page_servers: Vec<RangeInclusive<u32>>,
+    /// Ids of the gateways, which write and read every tenant's timelines
+    #[arg(long, value_name = "IDS", value_delimiter = ',', value_parser = parse_id_range)]
+    gateways: Vec<RangeInclusive<u32>>,
     /// Tenant ids; a writer's certificate reaches only its tenant's timelines
     #[arg(long, value_name = "TENANTS", value_delimiter = ',', value_parser = parse_id_range)]
     writers: Vec<RangeInclusive<u32>>,
@@ -61,6 +64,7 @@ pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result
     let iter_ids = |ranges: Vec<RangeInclusive<u32>>| ranges.into_iter().flatten();
     identities.extend(iter_ids(arguments.log_nodes).map(|id| Identity::LogNode(NodeId(id))));
     identities.extend(iter_ids(arguments.page_servers).map(|id| Identity::PageServer(NodeId(id))));
+    identities.extend(iter_ids(arguments.gateways).map(|id| Identity::Gateway(NodeId(id))));
     identities.extend(iter_ids(arguments.writers).map(|id| Identity::Writer(TenantId(id))));
     identities.extend(arguments.consumers);
     let implicit_identities = BTreeSet::from([Identity::Admin, Identity::Broker]);

@@ -22,6 +22,7 @@ mod store_recovery;
 mod timeline;
 
 use walbroker_broker::{BrokerSettings, run_broker};
+use walbroker_gateway::{GatewaySettings, run_gateway};
 use walbroker_log_node::{LogNodeSettings, run_log_node};
 use walbroker_page_server::{PageServerSettings, run_page_server};
 use walbroker_proto::Identity;
@@ -75,6 +76,8 @@ pub(crate) enum Command {
     Check(check::Arguments),
     /// Run a broker
     Broker(Box<BrokerSettings>),
+    /// Run a gateway
+    Gateway(Box<GatewaySettings>),
     /// Run a log node
     LogNode(Box<LogNodeSettings>),
     /// Run a page server
@@ -109,6 +112,11 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Broker(settings) => run_node(settings.node.clone(), Identity::Broker, |context| {
             run_broker(*settings, context)
         }),
+        Command::Gateway(settings) => run_node(
+            settings.node.clone(),
+            Identity::Gateway(settings.id),
+            |context| run_gateway(*settings, context),
+        ),
         Command::LogNode(settings) if settings.recover_store => {
             run_client(store_recovery::run_command(*settings))
         }

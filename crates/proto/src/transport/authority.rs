@@ -123,8 +123,14 @@ impl CertificateAuthority {
         }
         let files = KeyDirectory::create(self.directory.join(identity.to_string()))?;
         let mut parameters = build_parameters(&identity.to_string(), validity);
-        let name = files.check_result(identity.to_dns_name().try_into())?;
-        parameters.subject_alt_names = vec![rcgen::SanType::DnsName(name)];
+        let shared_name =
+            matches!(identity, Identity::Gateway(_)).then_some(super::GATEWAY_DNS_NAME);
+        for name in std::iter::once(&*identity.to_dns_name()).chain(shared_name) {
+            let name = files.check_result(name.try_into())?;
+            parameters
+                .subject_alt_names
+                .push(rcgen::SanType::DnsName(name));
+        }
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];

@@ -13,7 +13,7 @@ use tokio_util::either::Either;
 use tonic::transport::Uri;
 use tower::{Service, service_fn};
 
-use super::{CONNECT_TIMEOUT, Handshake, Identity, Transport};
+use super::{CONNECT_TIMEOUT, Handshake, Transport};
 
 type BoxError = Box<dyn Error + Send + Sync>;
 type Connecting = BoxFuture<'static, Result<TokioIo<Handshake>, BoxError>>;
@@ -27,16 +27,16 @@ pub(super) async fn connect_tcp(uri: Uri) -> Result<TcpStream, BoxError> {
 }
 
 impl Transport {
-    /// Returns the connector of a gRPC channel to `server`, or to any log node or page server. Unlike
-    /// that of `tonic`, it uses the current TLS files for each reconnection.
+    /// Returns the connector of a gRPC channel to the server with the DNS name `server`, or to any log
+    /// node or page server. Unlike that of `tonic`, it uses the current TLS files for each reconnection.
     pub(super) fn create_connector(
         &self,
-        server: Option<Identity>,
+        server: Option<String>,
     ) -> impl Service<Uri, Response = TokioIo<Handshake>, Error = BoxError, Future = Connecting> + use<>
     {
         let credentials = self.credentials.clone();
         service_fn(move |uri| -> Connecting {
-            let credentials = credentials.clone();
+            let (credentials, server) = (credentials.clone(), server.clone());
             Box::pin(async move {
                 let stream = connect_tcp(uri).await?;
                 let Some(credentials) = credentials else {
@@ -45,7 +45,7 @@ impl Transport {
                 let config = credentials
                     .reload_files()
                     .build_grpc_config(server.is_none());
-                let name = server.map_or("node.walbroker.internal".into(), Identity::to_dns_name);
+                let name = server.unwrap_or_else(|| "node.walbroker.internal".into());
                 let handshake = TlsConnector::from(Arc::new(config))
                     .connect(ServerName::try_from(name)?, stream);
                 let stream = tokio::time::timeout(CONNECT_TIMEOUT, handshake)

@@ -12,10 +12,13 @@ use walbroker_core::{NodeId, TenantId};
 /// An identity is a DNS name under this suffix, so that any TLS library can verify it.
 const DNS_SUFFIX: &str = ".walbroker.internal";
 
+/// The second name of every gateway's certificate, so that a client need not know the gateway's id.
+pub const GATEWAY_DNS_NAME: &str = "gateway.walbroker.internal";
+
 /// Who is at the other end of a connection.
 ///
-/// The text forms are `admin`, `broker`, `log-node-ID`, `page-server-ID`, `writer-TENANT` and
-/// `consumer-ID-tenant-TENANT`.
+/// The text forms are `admin`, `broker`, `log-node-ID`, `page-server-ID`, `gateway-ID`,
+/// `writer-TENANT` and `consumer-ID-tenant-TENANT`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Identity {
     /// The connection is plaintext, so nothing is authenticated. No certificate can name this.
@@ -25,6 +28,8 @@ pub enum Identity {
     LogNode(NodeId),
     /// A page server of the fleet, which serves every tenant.
     PageServer(NodeId),
+    /// Writes and reads on behalf of every tenant.
+    Gateway(NodeId),
     Writer(TenantId),
     /// An external consumer that belongs to one tenant.
     Consumer(NodeId, TenantId),
@@ -33,7 +38,7 @@ pub enum Identity {
 /// The text is not the name of an [`Identity`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "invalid identity {0:?}: expected admin, broker, log-node-ID, page-server-ID, writer-TENANT or consumer-ID-tenant-TENANT"
+    "invalid identity {0:?}: expected admin, broker, log-node-ID, page-server-ID, gateway-ID, writer-TENANT or consumer-ID-tenant-TENANT"
 )]
 pub struct ParseIdentityError(String);
 
@@ -56,6 +61,7 @@ impl Identity {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
         let mut names = certificate
             .valid_dns_names()
+            .filter(|&name| name != GATEWAY_DNS_NAME)
             .filter_map(|name| name.strip_suffix(DNS_SUFFIX));
         let identity = names.next()?.parse().ok()?;
         names.next().is_none().then_some(identity)
@@ -78,7 +84,8 @@ impl Identity {
             | Self::Admin
             | Self::Broker
             | Self::LogNode(_)
-            | Self::PageServer(_) => None,
+            | Self::PageServer(_)
+            | Self::Gateway(_) => None,
         }
     }
 
@@ -93,7 +100,8 @@ impl Identity {
     /// of a writer or an external consumer is narrowed to its own tenant.
     pub fn authorize_role(self, role: SessionRole) -> Result<SessionRole, Status> {
         match (self, role) {
-            (Self::Unrestricted, _) | (Self::Admin, SessionRole::Client { .. }) => Ok(role),
+            (Self::Unrestricted, _)
+            | (Self::Admin | Self::Gateway(_), SessionRole::Client { .. }) => Ok(role),
             (Self::Writer(own), SessionRole::Client { tenant })
                 if tenant.is_none_or(|tenant| tenant == own) =>
             {
@@ -124,6 +132,7 @@ impl fmt::Display for Identity {
             Self::Broker => formatter.write_str("broker"),
             Self::LogNode(node) => write!(formatter, "log-node-{node}"),
             Self::PageServer(node) => write!(formatter, "page-server-{node}"),
+            Self::Gateway(node) => write!(formatter, "gateway-{node}"),
             Self::Writer(tenant) => write!(formatter, "writer-{tenant}"),
             Self::Consumer(node, tenant) => write!(formatter, "consumer-{node}-tenant-{tenant}"),
         }
@@ -142,6 +151,7 @@ impl FromStr for Identity {
             ("broker", _) => Ok(Self::Broker),
             (_, Some(("log-node", id))) => Ok(Self::LogNode(NodeId(id))),
             (_, Some(("page-server", id))) => Ok(Self::PageServer(NodeId(id))),
+            (_, Some(("gateway", id))) => Ok(Self::Gateway(NodeId(id))),
             (_, Some(("writer", id))) => Ok(Self::Writer(TenantId(id))),
             _ => parse_consumer(text).ok_or_else(|| ParseIdentityError(text.to_owned())),
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use walbroker_core::flow::{Account, Reservation};
+use walbroker_core::flow::{Account, MemoryBudget, Reservation};
 #[cfg(feature = "server")]
 use {futures::FutureExt, tonic::Extensions, walbroker_core::flow::MemoryOwner};
 
@@ -16,8 +16,13 @@ use super::call_memory::ConnectionMemory;
 /// The budget notifies nobody of free memory, so the first waiter of each account polls it.
 pub(super) const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// A fair lock for each account that has waiters.
-pub(super) type MemoryQueues = Mutex<FxHashMap<Account, Weak<tokio::sync::Mutex<()>>>>;
+/// A budget and its waiters. Clones share them.
+#[derive(Clone, Default)]
+pub struct MemoryQueue {
+    budget: MemoryBudget,
+    /// A fair lock for each account that has waiters.
+    queues: Arc<Mutex<FxHashMap<Account, Weak<tokio::sync::Mutex<()>>>>>,
+}
 
 impl Transport {
     /// Waits until the call of `owner` with `extensions` may return a small response. Cancel-safe.
@@ -34,9 +39,29 @@ impl Transport {
 
     /// Waits until `account` may reserve `byte_count`. Cancel-safe.
     pub async fn reserve_memory(&self, account: Account, byte_count: u64) -> Reservation {
-        let try_reserve = || self.memory.try_reserve_with_minimum(account, byte_count);
+        self.memory.reserve_memory(account, byte_count).await
+    }
+}
+
+impl MemoryQueue {
+    /// Creates a queue for a new budget, of which clients share `shared_bytes`.
+    pub fn new(shared_bytes: u64) -> Self {
+        Self {
+            budget: MemoryBudget::new(shared_bytes),
+            queues: Arc::default(),
+        }
+    }
+
+    /// Returns the budget.
+    pub fn get_budget(&self) -> &MemoryBudget {
+        &self.budget
+    }
+
+    /// Waits until `account` may reserve `byte_count`. Cancel-safe.
+    pub async fn reserve_memory(&self, account: Account, byte_count: u64) -> Reservation {
+        let try_reserve = || self.budget.try_reserve_with_minimum(account, byte_count);
         let queue = {
-            let mut queues = self.memory_queues.lock();
+            let mut queues = self.queues.lock();
             if let Some(queue) = queues.get(&account).and_then(Weak::upgrade) {
                 queue
             } else if let Some(reservation) = try_reserve() {

@@ -39,7 +39,7 @@ impl SharedBody {
 
 /// Makes the body of a `Session` call available to [`SessionRequests::new`].
 pub(super) fn share_session_body(request: http::Request<Body>) -> http::Request<Body> {
-    if !request.uri().path().ends_with("/Session") {
+    if !request.uri().path().ends_with("Session") {
         return request;
     }
     let (mut head, body) = request.into_parts();
@@ -95,7 +95,7 @@ pub struct SessionRequests<T> {
 
 impl<T: Message + Default> SessionRequests<T> {
     /// # Panics
-    /// Unless [`super::Transport::serve_routes`] has received `request` for a method named `Session`.
+    /// Unless [`super::Transport::serve_routes`] has received `request` for a method whose name ends in `Session`.
     pub fn new(mut request: Request<Streaming<T>>, max_message_bytes: usize) -> Self {
         let body = request.extensions_mut().remove::<SharedBody>();
         let body = body.expect("the listener shares a session's body");

@@ -43,7 +43,8 @@ use credentials::Credentials;
 pub use credentials::remove_byte_order_marks;
 pub use handshake::{FramedAcceptor, PROXY_DETECTION_DELAY};
 pub(crate) use handshake::{Handshake, finish_handshake};
-pub use identity::{Identity, ParseIdentityError};
+pub use identity::{GATEWAY_DNS_NAME, Identity, ParseIdentityError};
+pub use memory_queue::MemoryQueue;
 #[cfg(feature = "server")]
 pub use message_stream::{SessionRequests, create_stream_response};
 #[cfg(feature = "server")]
@@ -133,15 +134,16 @@ pub enum TransportError {
 pub struct Transport {
     credentials: Option<Arc<Credentials>>,
     allow_insecure: bool,
-    memory: MemoryBudget,
-    memory_queues: Arc<memory_queue::MemoryQueues>,
+    memory: MemoryQueue,
     pub(crate) tenant_connections: Arc<tenant_connections::TenantConnections>,
 }
 
 impl From<Identity> for MemoryOwner {
     fn from(identity: Identity) -> Self {
         match identity {
-            Identity::Unrestricted | Identity::Admin | Identity::Broker => Self::Operator,
+            Identity::Unrestricted | Identity::Admin | Identity::Broker | Identity::Gateway(_) => {
+                Self::Operator
+            }
             Identity::LogNode(_) => Self::LogNodes,
             Identity::PageServer(_) => Self::PageServers,
             Identity::Writer(tenant) | Identity::Consumer(_, tenant) => Self::Tenant(tenant),
@@ -166,7 +168,7 @@ impl Transport {
 
     /// Returns the budget on which all services of this process draw for their clients.
     pub fn get_memory_budget(&self) -> &MemoryBudget {
-        &self.memory
+        self.memory.get_budget()
     }
 
     /// Returns the identity that this process presents.
@@ -212,7 +214,7 @@ impl Transport {
         server: Identity,
     ) -> Result<Channel, TransportError> {
         self.build_endpoint(address)?
-            .connect_with_connector(self.create_connector(Some(server)))
+            .connect_with_connector(self.create_connector(Some(server.to_dns_name())))
             .await
             .map_err(|source| TransportError::Connect {
                 server,
@@ -228,13 +230,21 @@ impl Transport {
         server: Identity,
     ) -> Result<Channel, TransportError> {
         let endpoint = self.build_endpoint(address)?;
-        Ok(endpoint.connect_with_connector_lazy(self.create_connector(Some(server))))
+        Ok(endpoint.connect_with_connector_lazy(self.create_connector(Some(server.to_dns_name()))))
     }
 
     /// Like [`Self::create_lazy_channel`], but accepts any log node or page server at `address`.
     pub fn create_node_channel(&self, address: &str) -> Result<Channel, TransportError> {
         let endpoint = self.build_endpoint(address)?;
         Ok(endpoint.connect_with_connector_lazy(self.create_connector(None)))
+    }
+
+    /// Like [`Self::create_lazy_channel`], but accepts any gateway at `address`.
+    pub fn create_gateway_channel(&self, address: &str) -> Result<Channel, TransportError> {
+        let connector = self.create_connector(Some(GATEWAY_DNS_NAME.to_owned()));
+        Ok(self
+            .build_endpoint(address)?
+            .connect_with_connector_lazy(connector))
     }
 
     fn build_endpoint(&self, address: &str) -> Result<Endpoint, TransportError> {

@@ -159,7 +159,8 @@ struct Connection {
 
 impl Connection {
     fn new(stream: TcpStream, transport: &Transport, closed: CancellationToken) -> Self {
-        let mut memory = ConnectionMemory::new(transport.memory.clone(), closed.clone());
+        let mut memory =
+            ConnectionMemory::new(transport.get_memory_budget().clone(), closed.clone());
         memory.descriptor = stream.as_raw_fd();
         let memory = Arc::new(memory);
         memory.start_first_call_timeout(FIRST_CALL_TIMEOUT);

@@ -109,7 +109,7 @@ pub(super) fn build_resource_report(
     windows: &Windows,
     tally: &Tally,
 ) -> ResourceReport {
-    let [brokers, log_nodes, page_servers, writers] =
+    let [brokers, log_nodes, page_servers, writers, gateways] =
         Role::ALL.map(|role| RoleSamples::new(evidence, windows, role));
     let excess_bytes = log_nodes.samples.iter().filter_map(|(time, sample)| {
         let index = windows
@@ -140,6 +140,8 @@ pub(super) fn build_resource_report(
         broker_peak_rss_mib: brokers.get_peak_rss_mib(),
         broker_final_rss_mib: brokers.get_final_rss_mib(),
         broker_rss_growth: brokers.compute_rss_growth(),
+        gateway_cores: gateways.compute_cores(),
+        gateway_peak_rss_mib: gateways.get_peak_rss_mib(),
         writer_cores: writers.compute_cores(),
         writer_peak_rss_mib: writers.get_peak_rss_mib(),
     }

@@ -159,6 +159,8 @@ pub struct ResourceReport {
     pub broker_peak_rss_mib: Option<f64>,
     pub broker_final_rss_mib: Option<f64>,
     pub broker_rss_growth: Option<f64>,
+    pub gateway_cores: Option<f64>,
+    pub gateway_peak_rss_mib: Option<f64>,
     pub writer_cores: Option<f64>,
     pub writer_peak_rss_mib: Option<f64>,
 }

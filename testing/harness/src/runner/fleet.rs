@@ -73,6 +73,7 @@ impl LocalFleet {
             log_node_count: fleet.log_nodes,
             page_server_count: fleet.page_servers,
             broker_count: fleet.brokers,
+            gateway_count: fleet.gateways,
             rack_count: fleet.racks,
             store: Some(get_store_settings("client")),
             use_tls: fleet.tls,
@@ -80,6 +81,7 @@ impl LocalFleet {
             broker_arguments: write_configuration(directory, fleet, Role::Broker)?,
             log_node_arguments: write_configuration(directory, fleet, Role::LogNode)?,
             page_server_arguments: write_configuration(directory, fleet, Role::PageServer)?,
+            gateway_arguments: write_configuration(directory, fleet, Role::Gateway)?,
             ..ClusterSettings::new(binary, directory)
         })
         .await?;
@@ -237,6 +239,7 @@ pub(super) fn to_process_id(name: NodeName) -> ProcessId {
         NodeName::Broker(number) => (Role::Broker, number - 1),
         NodeName::LogNode(id) => (Role::LogNode, id.0 - 1),
         NodeName::PageServer(id) => (Role::PageServer, id.0 - FIRST_PAGE_SERVER_ID),
+        NodeName::Gateway(id) => (Role::Gateway, id.0 - 1),
     };
     ProcessId { role, index }
 }
@@ -256,6 +259,7 @@ fn write_configuration(directory: &Path, fleet: &Fleet, role: Role) -> Result<Ve
                 .checkpoint_interval
                 .map(|interval| ("checkpoint_interval", format!("{}ms", interval.as_millis()))),
         ),
+        Role::Gateway => (&fleet.gateway_settings, None),
         Role::Broker | Role::Writer => (&fleet.broker_settings, None),
     };
     let mut table = table.clone();

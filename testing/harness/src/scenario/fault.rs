@@ -129,7 +129,7 @@ impl FaultKind {
             | Self::SlowLink { .. }
             | Self::ClockJump { .. } => &Role::ALL,
             Self::Restart {} | Self::PowerLoss {} => {
-                &[Role::Broker, Role::LogNode, Role::PageServer]
+                &[Role::Broker, Role::LogNode, Role::PageServer, Role::Gateway]
             }
             Self::Wipe {}
             | Self::RestoreDisk { .. }

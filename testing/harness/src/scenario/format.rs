@@ -70,6 +70,7 @@ pub struct Fleet {
     pub racks: u32,
     pub page_servers: u32,
     pub brokers: u32,
+    pub gateways: u32,
     /// The segment size of every class that does not set its own.
     pub segment_size: ByteSize,
     pub disk_budget: Option<ByteSize>,
@@ -94,6 +95,7 @@ pub struct Fleet {
     pub log_node_settings: toml::Table,
     pub page_server_settings: toml::Table,
     pub broker_settings: toml::Table,
+    pub gateway_settings: toml::Table,
 }
 
 impl Default for Fleet {
@@ -103,6 +105,7 @@ impl Default for Fleet {
             racks: 3,
             page_servers: 2,
             brokers: 1,
+            gateways: 0,
             segment_size: ByteSize::mib(16),
             disk_budget: None,
             checkpoint_interval: None,
@@ -117,6 +120,7 @@ impl Default for Fleet {
             log_node_settings: toml::Table::new(),
             page_server_settings: toml::Table::new(),
             broker_settings: toml::Table::new(),
+            gateway_settings: toml::Table::new(),
         }
     }
 }

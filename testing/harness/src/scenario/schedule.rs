@@ -108,7 +108,11 @@ impl Scenario {
     ) -> Vec<ProcessId> {
         let role = *kind
             .get_roles()
-            .choose_weighted(random, |&role| if role == Role::LogNode { 4 } else { 1 })
+            .choose_weighted(random, |&role| match role {
+                Role::LogNode => 4,
+                Role::Gateway if self.fleet.gateways == 0 => 0,
+                _ => 1,
+            })
             .expect("every fault kind has a role");
         let target = if role == Role::LogNode {
             Target::Rack(rack)

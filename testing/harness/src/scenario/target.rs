@@ -14,11 +14,18 @@ pub enum Role {
     LogNode,
     PageServer,
     Writer,
+    Gateway,
 }
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 4] = [Self::Broker, Self::LogNode, Self::PageServer, Self::Writer];
+    pub const ALL: [Self; 5] = [
+        Self::Broker,
+        Self::LogNode,
+        Self::PageServer,
+        Self::Writer,
+        Self::Gateway,
+    ];
 
     /// Returns the role's name in a target.
     pub fn get_name(self) -> &'static str {
@@ -27,6 +34,7 @@ impl Role {
             Self::LogNode => "log-node",
             Self::PageServer => "page-server",
             Self::Writer => "writer",
+            Self::Gateway => "gateway",
         }
     }
 }
@@ -76,7 +84,7 @@ impl TryFrom<String> for Target {
         target.ok_or_else(|| {
             format!(
                 "invalid target {text:?}: expected rack:INDEX, whole-rack:INDEX, ROLE:INDEX or ROLE:*, \
-                 where ROLE is broker, log-node, page-server or writer"
+                 where ROLE is broker, log-node, page-server, gateway or writer"
             )
         })
     }
@@ -101,6 +109,7 @@ impl Scenario {
             Role::LogNode => self.fleet.log_nodes,
             Role::PageServer => self.fleet.page_servers,
             Role::Writer => self.load.writers,
+            Role::Gateway => self.fleet.gateways,
         };
         (0..count).map(move |index| ProcessId { role, index })
     }

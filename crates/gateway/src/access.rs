@@ -1,0 +1,76 @@
+//! What each certificate may do through a gateway.
+
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_core::TimelineId;
+use walbroker_core::flow::{MemoryOwner, Reservation};
+use walbroker_proto::Identity;
+use walbroker_proto::gateway::{Failure, Reason};
+
+use crate::failures::build_unknown_timeline;
+
+/// The kind of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    Read,
+    Write,
+    Create,
+}
+
+impl Access {
+    /// A tenant has the rights that the log nodes' protocol would give it.
+    pub(crate) fn authorize_identity(self, identity: Identity) -> Result<(), Failure> {
+        let action = match (identity, self) {
+            (Identity::Unrestricted | Identity::Admin, _)
+            | (Identity::Writer(_), Self::Read | Self::Write)
+            | (Identity::Consumer(..), Self::Read) => return Ok(()),
+            (_, Self::Read) => "read",
+            (_, Self::Write) => "write",
+            (_, Self::Create) => "create",
+        };
+        Err(Failure::new(
+            Reason::PermissionDenied,
+            format_args!("the certificate of {identity} may not {action} timelines"),
+        ))
+    }
+}
+
+/// The sender of an admitted call, which counts toward its share until this value is dropped.
+#[derive(Debug)]
+pub(crate) struct Caller {
+    pub(crate) identity: Identity,
+    pub(crate) _call_memory: Reservation,
+}
+
+impl Caller {
+    pub(crate) fn get_owner(&self) -> MemoryOwner {
+        self.identity.into()
+    }
+
+    /// Fails for another tenant's timeline exactly as for an unknown one.
+    pub(crate) fn authorize_timeline(&self, spec: &TimelineSpec) -> Result<(), Failure> {
+        match self.identity {
+            identity if !identity.can_see_tenant(spec.tenant) => {
+                Err(build_unknown_timeline(spec.id))
+            }
+            Identity::Consumer(node, _) if spec.consumer != ConsumerSpec::External(node) => {
+                Err(Failure::new(
+                    Reason::PermissionDenied,
+                    format_args!(
+                        "{} is not the consumer of timeline {}",
+                        self.identity, spec.id
+                    ),
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(crate) fn parse_timeline(text: &str) -> Result<TimelineId, Failure> {
+    text.parse().map_err(|_| {
+        Failure::new(
+            Reason::InvalidArgument,
+            format_args!("timeline must be 32 hexadecimal digits, but is \"{text:.64}\""),
+        )
+    })
+}

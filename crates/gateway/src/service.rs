@@ -1,0 +1,130 @@
+//! The gRPC service: admits each call, and passes it to its handler.
+
+use futures::stream::BoxStream;
+use tonic::{Request, Response, Status, Streaming};
+use walbroker_client::Client;
+use walbroker_core::flow::{Account, MemoryBudget, Reservation};
+use walbroker_proto::gateway::{Failure, MAX_MESSAGE_BYTES, Reason};
+use walbroker_proto::v1::gateway_server::{Gateway, GatewayServer};
+use walbroker_proto::v1::{
+    AppendBatch, AppendRequest, AppendResponse, AppendResults, CreateTimelineRequest,
+    DescribeTimelineRequest, OpenTimelineRequest, OpenTimelineResponse, ReadRequest, ReadResponse,
+    TimelineDescription,
+};
+use walbroker_proto::{Routes, Transport, create_stream_response};
+use walbroker_service::ServiceContext;
+
+use crate::access::{Access, Caller};
+
+/// What the calls of all tenants share. A lone tenant may use three quarters: 24,576 calls.
+const CALL_MEMORY_BYTES: u64 = 256 << 20;
+/// The task, the HTTP/2 stream and the codec buffers of a call.
+const CALL_BYTES: u64 = 8 << 10;
+
+pub(crate) type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
+
+/// Clones share all state.
+#[derive(Clone)]
+pub(crate) struct Service {
+    pub(crate) client: Client,
+    /// The listener's transport, whose budget holds incomplete requests and unread responses.
+    transport: Transport,
+    call_memory: MemoryBudget,
+}
+
+pub(crate) fn create_routes(client: Client, context: &ServiceContext) -> Routes {
+    let service = Service {
+        client,
+        transport: context.transport.clone(),
+        call_memory: MemoryBudget::new(CALL_MEMORY_BYTES),
+    };
+    Routes::new(GatewayServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES))
+}
+
+impl Service {
+    /// Refuses a call that its certificate does not permit, or that exceeds its tenant's share.
+    pub(crate) fn admit_call<T>(
+        &self,
+        request: &Request<T>,
+        access: Access,
+    ) -> Result<Caller, Status> {
+        let identity = self.transport.get_identity(request)?;
+        access.authorize_identity(identity)?;
+        let account = Account::Connections(identity.into());
+        let Some(memory) = self.call_memory.try_reserve_burst(account, CALL_BYTES) else {
+            let message =
+                format_args!("the open calls of {identity} fill its share of the gateway");
+            return Err(Failure::new(Reason::Overloaded, message).into());
+        };
+        Ok(Caller {
+            identity,
+            _call_memory: memory,
+        })
+    }
+
+    /// Waits until the share of `caller` admits a response of `byte_count`. The listener charges the
+    /// response itself from when it has it.
+    pub(crate) async fn reserve_response(&self, caller: &Caller, byte_count: u64) -> Reservation {
+        let account = Account::Responses(caller.get_owner());
+        self.transport.reserve_memory(account, byte_count).await
+    }
+}
+
+#[tonic::async_trait]
+impl Gateway for Service {
+    type AppendSessionStream = ResponseStream<AppendResults>;
+    type ReadStream = ResponseStream<ReadResponse>;
+
+    async fn create_timeline(
+        &self,
+        request: Request<CreateTimelineRequest>,
+    ) -> Result<Response<TimelineDescription>, Status> {
+        let _caller = self.admit_call(&request, Access::Create)?;
+        let description = self.create_or_find_timeline(request.into_inner()).await?;
+        Ok(Response::new(description))
+    }
+
+    async fn describe_timeline(
+        &self,
+        request: Request<DescribeTimelineRequest>,
+    ) -> Result<Response<TimelineDescription>, Status> {
+        let caller = self.admit_call(&request, Access::Read)?;
+        let spec = self
+            .find_timeline(&caller, &request.get_ref().timeline)
+            .await?;
+        Ok(Response::new(self.describe_spec(&spec).await?))
+    }
+
+    async fn open_timeline(
+        &self,
+        request: Request<OpenTimelineRequest>,
+    ) -> Result<Response<OpenTimelineResponse>, Status> {
+        self.admit_call(&request, Access::Write)?;
+        Err(Status::unimplemented("the gateway does not write yet"))
+    }
+
+    async fn append(
+        &self,
+        request: Request<AppendRequest>,
+    ) -> Result<Response<AppendResponse>, Status> {
+        self.admit_call(&request, Access::Write)?;
+        Err(Status::unimplemented("the gateway does not write yet"))
+    }
+
+    async fn append_session(
+        &self,
+        request: Request<Streaming<AppendBatch>>,
+    ) -> Result<Response<Self::AppendSessionStream>, Status> {
+        self.admit_call(&request, Access::Write)?;
+        Err(Status::unimplemented("the gateway does not write yet"))
+    }
+
+    async fn read(
+        &self,
+        request: Request<ReadRequest>,
+    ) -> Result<Response<Self::ReadStream>, Status> {
+        let caller = self.admit_call(&request, Access::Read)?;
+        let chunks = self.start_read(caller, request.into_inner()).await?;
+        Ok(create_stream_response(chunks))
+    }
+}

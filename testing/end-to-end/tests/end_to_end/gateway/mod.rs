@@ -1,0 +1,64 @@
+//! Tests of gateways, on clusters with mutual TLS.
+
+mod timelines;
+
+use tonic::transport::Channel;
+use walbroker_core::{NodeId, TenantId, TimelineId};
+use walbroker_local_cluster::NodeName;
+use walbroker_proto::gateway::{Failure, Reason};
+use walbroker_proto::v1::CreateTimelineRequest;
+use walbroker_proto::v1::gateway_client::GatewayClient as GrpcClient;
+use walbroker_proto::{Identity, Transport};
+
+use crate::support::TestCluster;
+
+const TENANT: u32 = 7;
+const WRITER: Identity = Identity::Writer(TenantId(TENANT));
+
+type Stub = GrpcClient<Channel>;
+
+/// Starts three log nodes and the gateways 1 and 2.
+async fn start_cluster() -> TestCluster {
+    TestCluster::start(|settings| {
+        settings.use_tls = true;
+        (settings.page_server_count, settings.gateway_count) = (0, 2);
+    })
+    .await
+}
+
+/// Returns the generated client, which repeats no call.
+fn connect_stub(cluster: &TestCluster, gateway_id: u32, identity: Identity) -> Stub {
+    let address = cluster
+        .get_node(NodeName::Gateway(NodeId(gateway_id)))
+        .address;
+    let transport = Transport::new(&cluster.create_transport_settings(identity).unwrap()).unwrap();
+    Stub::new(
+        transport
+            .create_gateway_channel(&address.to_string())
+            .unwrap(),
+    )
+}
+
+fn build_creation() -> CreateTimelineRequest {
+    CreateTimelineRequest {
+        timeline: TimelineId::from(rand::random::<u128>()).to_string(),
+        tenant: TENANT,
+        ..CreateTimelineRequest::default()
+    }
+}
+
+/// Creates a timeline of `TENANT`, and returns its id.
+async fn create_timeline(cluster: &TestCluster) -> String {
+    let mut stub = connect_stub(cluster, 1, Identity::Admin);
+    let response = stub.create_timeline(build_creation()).await;
+    response.unwrap().into_inner().timeline
+}
+
+#[track_caller]
+fn expect_reason<T: std::fmt::Debug>(result: tonic::Result<T>, reason: Reason) -> Failure {
+    let status = result.unwrap_err();
+    assert_eq!(status.code(), reason.get_code(), "{status}");
+    let failure = Failure::from(status);
+    assert_eq!(failure.reason, reason, "{failure}");
+    failure
+}
