@@ -14,6 +14,7 @@ pub mod progress;
 mod reader;
 mod segment_handover;
 mod sessions;
+mod subscription;
 mod writer;
 
 pub use client::{Client, ClientSettings};
@@ -24,6 +25,7 @@ pub use error::{ClientError, ReplicaError, ReplicaErrors};
 pub use page_reader::{Page, PageReadError, PageReader};
 pub use reader::{LogReader, ReplicaStates};
 pub use sessions::LinkError;
+pub use subscription::{Subscription, SubscriptionItem};
 pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, WriterOptions};
 
 // The types in the signatures above, so that a program depends on this crate alone.

@@ -101,12 +101,15 @@ impl LogNode {
     pub fn close_session(&mut self, session: SessionId) {
         self.context.sessions.deferred_hellos.remove(&session);
         self.context.admission.remove_session(session);
-        if self
-            .context
-            .sessions
-            .remove_session(session)
-            .is_some_and(|closed| matches!(closed.role, SessionRole::Consumer { .. }))
-        {
+        let Some(closed) = self.context.sessions.remove_session(session) else {
+            return;
+        };
+        for timeline in closed.subscribed_timelines {
+            self.update_replica(timeline, |replica, context| {
+                replica.end_session_stream(context, session)
+            });
+        }
+        if matches!(closed.role, SessionRole::Consumer { .. }) {
             self.context.sessions.closed_consumers.insert(session);
         }
     }
@@ -216,6 +219,8 @@ impl LogNode {
     ) -> bool {
         use RequestBody::{Subscribe, Unsubscribe};
         let limit = match body {
+            // One tenant must not fill the queue.
+            _ if matches!(role, SessionRole::Client { tenant: Some(_) }) => return false,
             Subscribe(_) => MAX_EARLY_REQUEST_COUNT,
             // It must not overtake a subscription that waits.
             Unsubscribe(_) => 2 * MAX_EARLY_REQUEST_COUNT,
@@ -378,7 +383,7 @@ impl LogNode {
             return;
         };
         match (byte_count, session.role) {
-            (_, SessionRole::Client { tenant }) => {
+            (0, SessionRole::Client { tenant }) => {
                 return self.context.admission.enable_credit(id, tenant);
             }
             (0, SessionRole::Consumer { node, tenant }) => {
@@ -539,12 +544,13 @@ fn dispatch_request(
         (RequestBody::Subscribe(subscribe), SessionRole::Consumer { .. }) => {
             replica.handle_subscribe(context, session, subscribe)?
         }
-        (RequestBody::Unsubscribe(epoch), SessionRole::Consumer { .. }) => {
-            replica.handle_unsubscribe(context, session, epoch)
+        (RequestBody::Subscribe(subscribe), SessionRole::Client { .. })
+            if subscribe.is_read_only =>
+        {
+            replica.handle_subscribe(context, session, subscribe)?
         }
-        (RequestBody::Recover(term), SessionRole::Consumer { .. } | SessionRole::Peer { .. }) => {
-            replica.handle_recover(context, term)
-        }
+        (RequestBody::Unsubscribe(epoch), _) => replica.handle_unsubscribe(context, session, epoch),
+        (RequestBody::Recover(term), _) => replica.handle_recover(context, term),
         (RequestBody::Fetch(fetch), SessionRole::Peer { node, .. }) => {
             replica.acknowledge_offloaded_bytes(context, node, &fetch);
             replica.handle_fetch(context, session, &fetch)

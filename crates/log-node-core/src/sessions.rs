@@ -28,6 +28,8 @@ pub(super) struct Session {
     pub(super) store_credit_bytes: u64,
     /// Streams that have data and no credit.
     pub(super) waiting_streams: Vec<TimelineId>,
+    /// The timelines with a read-only stream, so that closing the session visits no other.
+    pub(super) subscribed_timelines: FxHashSet<TimelineId>,
     heartbeat_interval: Duration,
     permits_idling: bool,
     last_response_time: Instant,
@@ -69,6 +71,7 @@ impl Sessions {
             credit_bytes: STREAM_WINDOW_BYTES,
             store_credit_bytes: 0,
             waiting_streams: Vec::new(),
+            subscribed_timelines: FxHashSet::default(),
             heartbeat_interval: hello.heartbeat_interval,
             permits_idling: hello.permits_idling,
             last_response_time: now,

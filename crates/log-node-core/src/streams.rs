@@ -1,7 +1,7 @@
 //! The streams of one replica: their fencing, positions and flow control.
 //!
 //! A replica serves one stream per session. At most one of them holds the streaming lease. The
-//! others belong to followers, which neither fence nor are fenced.
+//! others belong to followers and read-only subscribers, which neither fence nor are fenced.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -30,10 +30,6 @@ const MAX_BORROWED_BYTES: u64 = STREAM_WINDOW_BYTES / 4;
 /// [`Streams::check_epoch`] for what it excludes afterwards.
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A shard move needs three. Beyond the limit the oldest follower stream ends, because its session
-/// is the most likely to be dead.
-const MAX_FOLLOWER_COUNT: usize = 8;
-
 /// A standby copies a burst of its `max_copy_rate` times this duration.
 const COPY_BURST_DURATION: Duration = Duration::from_millis(250);
 
@@ -42,6 +38,35 @@ const COPY_BURST_DURATION: Duration = Duration::from_millis(250);
 enum EpochHolder {
     Session(SessionId),
     Absent { since: Instant },
+}
+
+/// Each kind has its own slots, so no stream displaces one of another kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum StreamKind {
+    Lease,
+    Follower,
+    /// Read-only, for a gateway or an administrator.
+    Subscription,
+    /// Read-only, for a session with a tenant's certificate.
+    TenantSubscription,
+}
+
+impl StreamKind {
+    /// Beyond the limit the oldest stream ends, because its session is the most likely to be dead.
+    fn get_max_count(self) -> usize {
+        match self {
+            Self::Lease => 1,
+            // A shard move needs three.
+            Self::Follower => 8,
+            Self::Subscription => 64,
+            // Each stream costs the event loop one message per commit.
+            Self::TenantSubscription => 8,
+        }
+    }
+
+    fn is_read_only(self) -> bool {
+        matches!(self, Self::Subscription | Self::TenantSubscription)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +85,7 @@ struct Stream {
     copy_tokens: TokenBucket,
     max_copy_rate: Option<u32>,
     flow: Flow,
-    is_follower: bool,
+    kind: StreamKind,
 }
 
 /// What every stream message says about its replica.
@@ -101,18 +126,30 @@ impl Streams {
         self.epoch
     }
 
-    /// Returns the session of the newest stream that is not a follower's.
+    /// Returns the session of the stream that holds the lease.
     pub(super) fn find_leased_session(&self) -> Option<SessionId> {
-        Some(self.streams.iter().rfind(|it| !it.is_follower)?.session)
+        let mut streams = self.streams.iter();
+        Some(
+            streams
+                .find(|stream| stream.kind == StreamKind::Lease)?
+                .session,
+        )
     }
 
     pub(super) fn get_count(&self) -> usize {
         self.streams.len()
     }
 
+    /// Returns how many streams count toward the node's load, by which page servers select sources.
+    pub(super) fn count_consumer_streams(&self) -> usize {
+        let kinds = self.streams.iter().map(|stream| stream.kind);
+        kinds.filter(|kind| !kind.is_read_only()).count()
+    }
+
     /// Returns whether a stream holds the lease.
     pub(super) fn is_leased(&self) -> bool {
-        self.streams.iter().any(|stream| !stream.is_follower)
+        let mut streams = self.streams.iter();
+        streams.any(|stream| stream.kind == StreamKind::Lease)
     }
 
     /// Returns whether a stream has yet to send bytes below `commit_lsn`.
@@ -153,25 +190,30 @@ impl Streams {
         header: StreamHeader,
         session: SessionId,
         subscribe: Subscribe,
-        is_follower: bool,
+        kind: StreamKind,
     ) {
         let Subscribe { epoch, lsn, .. } = subscribe;
-        self.remove_stream(context, |stream| stream.session == session);
-        let rivals = (self.streams.iter()).filter(|stream| stream.is_follower == is_follower);
-        let refusal = if is_follower {
-            (rivals.count() >= MAX_FOLLOWER_COUNT).then(|| {
-                Refusal::Unavailable(format!(
-                    "the timeline has more than {MAX_FOLLOWER_COUNT} followers"
-                ))
-            })
-        } else {
-            (self.epoch, self.epoch_holder) = (epoch, EpochHolder::Session(session));
-            Some(Refusal::StaleEpoch(epoch))
-        };
-        if let Some(refusal) = refusal
-            && let Some(rival) = self.remove_stream(context, |it| it.is_follower == is_follower)
+        let (timeline, max_count) = (header.timeline, kind.get_max_count());
+        self.remove_stream(context, timeline, |stream| stream.session == session);
+        let has_kind = |stream: &Stream| stream.kind == kind;
+        if self
+            .streams
+            .iter()
+            .filter(|stream| has_kind(stream))
+            .count()
+            >= max_count
+            && let Some(oldest) = self.remove_stream(context, timeline, has_kind)
         {
-            rival.send_refusal(context, header.timeline, refusal);
+            let refusal = match kind {
+                StreamKind::Lease => Refusal::StaleEpoch(epoch),
+                _ => Refusal::Unavailable(format!(
+                    "the replica has more than {max_count} streams of this kind"
+                )),
+            };
+            oldest.send_refusal(context, timeline, refusal);
+        }
+        if kind == StreamKind::Lease {
+            (self.epoch, self.epoch_holder) = (epoch, EpochHolder::Session(session));
         }
         let mut stream = Stream {
             session,
@@ -180,20 +222,36 @@ impl Streams {
             copy_tokens: TokenBucket::default(),
             max_copy_rate: subscribe.max_copy_rate,
             flow: Flow::Idle,
-            is_follower,
+            kind,
         };
         stream.send_data(context, header, Bytes::new());
         self.streams.push(stream);
-        context.stream_count += 1;
+        if !kind.is_read_only() {
+            context.stream_count += 1;
+        } else if let Some(state) = context.sessions.get_session_mut(session) {
+            state.subscribed_timelines.insert(timeline);
+        }
+    }
+
+    /// Sends the term of `header` to the read-only streams, which otherwise learn it with the next byte.
+    pub(super) fn announce_term(&self, context: &mut Context, header: StreamHeader) {
+        for stream in &self.streams {
+            if stream.kind.is_read_only() {
+                stream.send_message(context, header, Bytes::new());
+            }
+        }
     }
 
     pub(super) fn close_stream(
         &mut self,
         context: &mut Context,
+        timeline: TimelineId,
         session: SessionId,
         epoch: StreamEpoch,
     ) {
-        self.remove_stream(context, |it| (it.session, it.epoch) == (session, epoch));
+        self.remove_stream(context, timeline, |stream| {
+            (stream.session, stream.epoch) == (session, epoch)
+        });
     }
 
     /// Returns one of `sessions` that has a stream or holds the epoch.
@@ -208,8 +266,13 @@ impl Streams {
             .find(|session| sessions.contains(session))
     }
 
-    pub(super) fn close_session(&mut self, context: &mut Context, session: SessionId) {
-        self.remove_stream(context, |stream| stream.session == session);
+    pub(super) fn close_session(
+        &mut self,
+        context: &mut Context,
+        timeline: TimelineId,
+        session: SessionId,
+    ) {
+        self.remove_stream(context, timeline, |stream| stream.session == session);
         if self.epoch_holder == EpochHolder::Session(session) {
             self.epoch_holder = EpochHolder::Absent { since: context.now };
         }
@@ -222,7 +285,7 @@ impl Streams {
         timeline: TimelineId,
         refusal: &Refusal,
     ) {
-        while let Some(stream) = self.remove_stream(context, |_| true) {
+        while let Some(stream) = self.remove_stream(context, timeline, |_| true) {
             stream.send_refusal(context, timeline, refusal.clone());
         }
     }
@@ -262,9 +325,10 @@ impl Streams {
             0
         };
         let has_credit = session.credit_bytes >= byte_count + reserved_bytes;
-        if let Some(rate) = stream.max_copy_rate {
-            let is_within_rate =
-                stream.charge_bytes(context.now, header.commit_lsn - stream.next_lsn, rate);
+        if stream.max_copy_rate.is_some() || stream.kind.is_read_only() {
+            let is_within_rate = stream.max_copy_rate.is_none_or(|rate| {
+                stream.charge_bytes(context.now, header.commit_lsn - stream.next_lsn, rate)
+            });
             if !(is_within_rate && has_credit && next.is_cached) {
                 stream.next_lsn = header.commit_lsn;
                 stream.send_data(context, header, Bytes::new());
@@ -303,11 +367,17 @@ impl Streams {
     fn remove_stream(
         &mut self,
         context: &mut Context,
+        timeline: TimelineId,
         predicate: impl Fn(&Stream) -> bool,
     ) -> Option<Stream> {
         let index = self.streams.iter().position(predicate)?;
-        context.stream_count -= 1;
-        Some(self.streams.remove(index))
+        let stream = self.streams.remove(index);
+        if !stream.kind.is_read_only() {
+            context.stream_count -= 1;
+        } else if let Some(state) = context.sessions.get_session_mut(stream.session) {
+            state.subscribed_timelines.remove(&timeline);
+        }
+        Some(stream)
     }
 }
 
@@ -323,17 +393,21 @@ impl Stream {
     }
 
     fn send_data(&mut self, context: &mut Context, header: StreamHeader, data: Bytes) -> u64 {
-        let (lsn, byte_count) = (self.next_lsn, data.len() as u64);
-        (self.next_lsn, self.flow) = (lsn + byte_count, Flow::Idle);
+        let byte_count = data.len() as u64;
+        self.send_message(context, header, data);
+        (self.next_lsn, self.flow) = (self.next_lsn + byte_count, Flow::Idle);
+        byte_count
+    }
+
+    fn send_message(&self, context: &mut Context, header: StreamHeader, data: Bytes) {
         let message = StreamData {
             epoch: self.epoch,
             term: header.term,
-            lsn,
+            lsn: self.next_lsn,
             commit_lsn: header.commit_lsn,
             data,
         };
         context.send_reply(self.session, header.timeline, ReplyBody::Data(message));
-        byte_count
     }
 
     fn send_refusal(&self, context: &mut Context, timeline: TimelineId, refusal: Refusal) {

@@ -8,7 +8,7 @@ use walbroker_core::{Instant, NodeId};
 
 use crate::process::{
     BrokerProcess, Environment, FaultyClientProcess, Input, LogNodeProcess, OperatorProcess,
-    PageServerProcess, Process, WriterProcess,
+    PageServerProcess, Process, SubscriberProcess, WriterProcess,
 };
 use crate::world::{ProcessId, World};
 
@@ -22,6 +22,8 @@ pub const WRITERS: [NodeId; 2] = [NodeId(21), NodeId(22)];
 pub const BROKERS: [NodeId; 2] = [NodeId(31), NodeId(32)];
 /// The process that finishes replica moves and reads logs back.
 pub const OPERATOR: NodeId = NodeId(41);
+/// Subscribes to every timeline. Only a scenario or a seed of [`crate::SUBSCRIBER_SEEDS`] starts it.
+pub const SUBSCRIBER: NodeId = NodeId(42);
 /// Sends false writer requests for the first timeline. Only a scenario starts it.
 pub const FAULTY_WRITER: NodeId = NodeId(51);
 /// Like [`FAULTY_WRITER`], with the identity of the first page server.
@@ -59,6 +61,7 @@ impl Host {
             ADMINISTRATOR => Box::new(FaultyClientProcess::with_role(SessionRole::Client {
                 tenant: None,
             })),
+            SUBSCRIBER => Box::new(SubscriberProcess::new(environment)),
             _ => Box::new(OperatorProcess::new()),
         };
         world.schedule_input(Duration::ZERO, id, Input::Tick);

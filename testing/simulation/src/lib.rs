@@ -33,11 +33,12 @@ mod world;
 pub use coverage::Coverage;
 pub use faults::{DiskLoss, Fault, Shutdown};
 pub use host::{
-    BROKERS, FAULTY_CONSUMER, FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, WRITERS,
+    BROKERS, FAULTY_CONSUMER, FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, SUBSCRIBER, WRITERS,
 };
 pub use machines::ReplacedMachine;
 pub use random::{
-    FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, SeedResults, run_seed, run_seeds,
+    FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, SUBSCRIBER_SEEDS, SeedResults, run_seed,
+    run_seeds,
 };
 pub use simulation::{Simulation, SimulationSettings};
 pub use startup::StartupStep;

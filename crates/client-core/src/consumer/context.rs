@@ -60,6 +60,8 @@ pub(super) enum Timer {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Context {
     pub(super) settings: ConsumerSettings,
+    /// Whether the streams are those of a [`crate::subscriber::Subscriber`].
+    pub(super) is_read_only: bool,
     /// The time for which the consumer has been receiving. It excludes the consumer's own pauses.
     pub(super) now: Instant,
     pub(super) links: Links,
@@ -118,6 +120,7 @@ impl Context {
             lsn,
             term,
             max_copy_rate: (role == Role::Standby).then_some(self.settings.max_copy_rate),
+            is_read_only: self.is_read_only,
         };
         (self.links).send_request(node, timeline, RequestBody::Subscribe(request));
         self.nodes.get_node_mut(node).add_streams(1);

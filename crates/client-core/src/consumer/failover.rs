@@ -110,7 +110,8 @@ impl Stream {
 
     /// Moves the source on the busier node to the third member, if that node has fewer streams.
     pub(super) fn balance_sources(&mut self, context: &mut Context) {
-        let [Some(first), Some(second)] = &self.leases else {
+        // The nodes' loads omit read-only streams.
+        let ([Some(first), Some(second)], false) = (&self.leases, context.is_read_only) else {
             return;
         };
         let loads = [first, second].map(|lease| context.nodes.estimate_load(lease.node));
@@ -396,9 +397,11 @@ impl Stream {
     ) -> Option<NodeId> {
         let compute_rank = |member: &Member| {
             let node = context.nodes.get_node(member.node);
-            let cost = match self.sources.contains(&None) {
-                true => context.nodes.compute_first_cost(self.timeline, member.node),
-                false => (context.nodes).compute_failover_cost(self.timeline, member.node),
+            let nodes = &context.nodes;
+            let cost = if context.is_read_only || self.sources.contains(&None) {
+                nodes.compute_first_cost(self.timeline, member.node)
+            } else {
+                nodes.compute_failover_cost(self.timeline, member.node)
             };
             // A pause or an election ends a lease without a fault of its source.
             let is_new = !self.sources.contains(&Some(member.node));

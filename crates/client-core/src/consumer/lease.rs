@@ -55,10 +55,12 @@ impl Lease {
         }
     }
 
-    /// Returns whether `message` continues the stream with committed bytes, or is a standby's notice.
-    pub(super) fn is_valid_message(&self, message: &StreamData) -> bool {
+    /// Returns whether `message` continues the stream with committed bytes, or is a notice of a
+    /// stream that may skip bytes.
+    pub(super) fn is_valid_message(&self, message: &StreamData, is_read_only: bool) -> bool {
         if message.data.is_empty() {
-            let is_notice = self.role == Role::Standby && message.lsn == message.commit_lsn;
+            let may_skip = self.role == Role::Standby || is_read_only;
+            let is_notice = may_skip && message.lsn == message.commit_lsn;
             message.lsn == self.next_lsn || (is_notice && message.lsn > self.next_lsn)
         } else {
             let committed_bytes = message.commit_lsn - message.lsn;

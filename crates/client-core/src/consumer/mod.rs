@@ -9,6 +9,7 @@ mod hedge;
 mod lease;
 mod nodes;
 mod output;
+mod read_only;
 mod settings;
 mod stream;
 mod stream_table;

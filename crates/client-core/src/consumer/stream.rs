@@ -66,7 +66,8 @@ pub(super) struct Stream {
     pub(super) hedge_lsn: Option<Lsn>,
     pub(super) has_unpublished_progress: bool,
     pub(super) state: StreamState,
-    is_shard: bool,
+    /// Whether the claim [`StreamEpoch::FOLLOWER_CLAIM`] takes no lease.
+    pub(super) may_follow: bool,
     /// Why each slot has no lease.
     pub(super) vacancy_reasons: [ChangeReason; 2],
     pub(super) membership_version: MembershipVersion,
@@ -92,7 +93,7 @@ impl Stream {
             hedge_lsn: None,
             has_unpublished_progress: false,
             state: StreamState::Active,
-            is_shard: matches!(spec.consumer, ConsumerSpec::Shard(_)),
+            may_follow: matches!(spec.consumer, ConsumerSpec::Shard(_)),
             vacancy_reasons: [ChangeReason::Initial; 2],
             membership_version: spec.membership.version,
             members: spec.membership.members.map(|node| Member {
@@ -109,7 +110,7 @@ impl Stream {
     }
 
     pub(super) fn is_follower(&self) -> bool {
-        self.is_shard && self.claim == StreamEpoch::FOLLOWER_CLAIM
+        self.may_follow && self.claim == StreamEpoch::FOLLOWER_CLAIM
     }
 
     pub(super) fn get_progress(&self) -> Progress {
@@ -209,7 +210,7 @@ impl Stream {
         let Some(lease) = lease.filter(|lease| is_addressed(lease)) else {
             return;
         };
-        if !lease.is_valid_message(&message) {
+        if !lease.is_valid_message(&message, context.is_read_only) {
             self.leave_node(context, node, ChangeReason::InvalidData);
             self.record_failure(context, node);
             return self.review_sources(context);
@@ -220,12 +221,15 @@ impl Stream {
             return self.review_sources(context);
         }
         lease.record_message(context.now, &message, &mut context.arrivals);
+        // Only a read-only primary passes `lsn` without its bytes. The subscriber reads them.
+        let is_skip = lease.role == Role::Primary && message.lsn > lsn;
         if lease.role == Role::Primary && !message.data.is_empty() {
             self.charge_duplicate(context, node, &message);
         }
         self.term = term.max(message.term);
         // A standby's bytes after a notice can start above `lsn`. They only announce a commit.
-        let has_new_bytes = (message.lsn..message.lsn + message.data.len() as u64).contains(&lsn);
+        let has_new_bytes =
+            is_skip || (message.lsn..message.lsn + message.data.len() as u64).contains(&lsn);
         let is_request = slot.is_none();
         let slot = slot.or_else(|| self.confirm_request(context, node, has_new_bytes));
         if let Some(slot) = slot.filter(|_| has_new_bytes) {
@@ -251,7 +255,7 @@ impl Stream {
         } else if self.iter_leases().any(is_refused) {
             self.record_read_failure(node);
             // Only a later subscription, and so another process, ends a lease with `StaleEpoch`.
-            is_replaced = !self.is_shard;
+            is_replaced = !self.may_follow;
             self.end_lease(context, node, ChangeReason::Refused);
         } else {
             return;
@@ -387,7 +391,7 @@ impl Stream {
         source: NodeId,
         message: StreamData,
     ) {
-        let (lsn, mut data) = (self.lsn, message.data);
+        let (lsn, mut data) = (self.lsn.max(message.lsn), message.data);
         bytes::Buf::advance(&mut data, (lsn - message.lsn) as usize);
         self.lsn = lsn + data.len() as u64;
         self.has_unpublished_progress = true;

@@ -1,4 +1,4 @@
-//! Polls the members until one's commit LSN covers a [`CommitBound`].
+//! Polls the members until one's commit LSN covers a [`CommitBound`], or a quorum has a seal.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +11,7 @@ use crate::commit_bound::{CommitBound, StateSample};
 
 #[derive(Debug, Default)]
 pub(super) struct CommitSearch {
+    needs_seal: bool,
     /// When each replica is asked next, or `None` while its answer is outstanding. A silent one
     /// therefore delays no other.
     poll_times: BTreeMap<NodeId, Option<Instant>>,
@@ -23,6 +24,13 @@ pub(super) struct CommitSearch {
 }
 
 impl CommitSearch {
+    pub(super) fn for_seal() -> Self {
+        Self {
+            needs_seal: true,
+            ..Self::default()
+        }
+    }
+
     pub(super) fn run_step(
         &mut self,
         context: &mut Context<'_>,
@@ -44,8 +52,13 @@ impl CommitSearch {
                 Err(failure) => context.record_failure(node, failure)?,
             }
         }
-        if let Some(commit_lsn) = self.find_commit_lsn(membership) {
-            return Ok(Some(commit_lsn));
+        let end_lsn = if self.needs_seal {
+            self.find_sealed_lsn(membership)
+        } else {
+            self.find_commit_lsn(membership)
+        };
+        if end_lsn.is_some() {
+            return Ok(end_lsn);
         }
         self.record_progress(context);
         for node in membership.iter_nodes() {
@@ -67,6 +80,23 @@ impl CommitSearch {
             .filter(|state| self.bounds.iter().any(|bound| bound.is_covered_by(state)))
             .map(|state| state.progress.commit_lsn)
             .max()
+    }
+
+    /// A sealed term fixes the end once a quorum has its whole log. Until then, a later one can adopt
+    /// a longer log, even if a replica has committed all of its own.
+    fn find_sealed_lsn(&self, membership: &Membership) -> Option<Lsn> {
+        let get_position = |node| {
+            let sample = self.samples.iter().find(|sample| sample.node == node)?;
+            let is_counted =
+                sample.state.progress.is_verified && sample.is_current(membership, &self.samples);
+            is_counted.then(|| sample.state.get_position())
+        };
+        let mut positions = membership.iter_nodes().filter_map(get_position);
+        let position = positions.find(|&position| {
+            position.last_log_term.is_sealed()
+                && membership.has_quorum(|node| get_position(node) == Some(position))
+        })?;
+        Some(position.end_lsn)
     }
 
     /// Restarts the timeout while commits approach a bound, which at a rate limit can take longer.

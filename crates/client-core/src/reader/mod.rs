@@ -37,6 +37,8 @@ pub enum Operation {
     Query(NodeId, Query),
     /// Yields an [`Outcome::CommitLsn`] at or above every append acknowledged before the start.
     FindCommit,
+    /// Yields an [`Outcome::CommitLsn`] with the permanent end, once a quorum has stored a seal.
+    FindSealedEnd,
     /// Yields [`Outcome::Data`] with exactly these bytes, once a replica knows them to be committed.
     ReadRange(Range<Lsn>),
 }
@@ -151,7 +153,7 @@ impl Context<'_> {
 }
 
 /// Returns the delay before the next poll of an operation that has waited for `elapsed`.
-pub fn get_poll_delay(elapsed: Duration) -> Duration {
+fn get_poll_delay(elapsed: Duration) -> Duration {
     (elapsed / 4).clamp(Duration::from_millis(1), Duration::from_millis(100))
 }
 
@@ -203,6 +205,7 @@ impl Reader {
                 Procedure::Query(node, query)
             }
             Operation::FindCommit => Procedure::FindCommit(CommitSearch::default()),
+            Operation::FindSealedEnd => Procedure::FindCommit(CommitSearch::for_seal()),
             Operation::ReadRange(range) => Procedure::ReadRange(RangeRead::new(range)),
         };
         let state = OperationState {

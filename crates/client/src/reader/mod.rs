@@ -19,6 +19,7 @@ use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::CatalogClient;
 
 use self::task::{Command, NodeLoads, OperationResult, ReaderTask};
+use crate::subscription::FeedRegistry;
 use crate::{ClientError, LinkError, ReplicaError, ReplicaErrors, SessionOptions, SessionPool};
 
 /// The timelines that [`LogReader::get_replica_states`] queries concurrently.
@@ -48,6 +49,7 @@ pub struct LogReader(Arc<Shared>);
 
 struct Shared {
     catalog: CatalogClient,
+    feeds: FeedRegistry,
     identity: Identity,
     loads: NodeLoads,
     timeout: Duration,
@@ -76,6 +78,7 @@ impl LogReader {
         role: SessionRole,
     ) -> Self {
         let (identity, loads) = (transport.get_own_identity(), NodeLoads::default());
+        let feeds = FeedRegistry::start(transport.clone(), catalog.clone(), timeout, role);
         let pool = SessionPool::new(
             transport,
             catalog.subscribe(),
@@ -86,6 +89,7 @@ impl LogReader {
         tokio::spawn(task.run_commands(receiver));
         Self(Arc::new(Shared {
             catalog,
+            feeds,
             identity,
             loads,
             timeout,
@@ -103,6 +107,24 @@ impl LogReader {
     /// It needs a quorum of verified replicas, so an outage is an error and never a shorter log.
     /// After a writer's crash it waits for tail recovery. It does not fence the writer.
     pub async fn get_commit_lsn(&self, timeline: TimelineId) -> Result<Lsn, ClientError> {
+        self.search_members(timeline, Operation::FindCommit).await
+    }
+
+    /// Returns the permanent end of a timeline whose seal has started.
+    pub(crate) async fn find_sealed_end(&self, timeline: TimelineId) -> Result<Lsn, ClientError> {
+        self.search_members(timeline, Operation::FindSealedEnd)
+            .await
+    }
+
+    pub(crate) fn get_feeds(&self) -> &FeedRegistry {
+        &self.0.feeds
+    }
+
+    async fn search_members(
+        &self,
+        timeline: TimelineId,
+        operation: Operation,
+    ) -> Result<Lsn, ClientError> {
         let timeout = self.0.timeout;
         let build_error = |causes| ClientError::NoQuorum {
             timeline,
@@ -110,7 +132,7 @@ impl LogReader {
             causes,
         };
         match self
-            .run_on_members(timeline, Operation::FindCommit, build_error)
+            .run_on_members(timeline, operation, build_error)
             .await?
         {
             Outcome::CommitLsn(commit_lsn) => Ok(commit_lsn),

@@ -5,8 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tokio::time::Instant;
-use walbroker_client_core::reader::{Operation, Outcome, get_poll_delay};
+use walbroker_client_core::reader::{Operation, Outcome};
 use walbroker_core::protocol::MAX_CHUNK_BYTES;
 use walbroker_core::{Lsn, TimelineId};
 
@@ -44,28 +43,6 @@ impl LogReader {
                 async move { reader.read_chunk(timeline, start_lsn..end_lsn).await }
             });
         end_after_error(reads.buffered(PIPELINE_DEPTH).boxed())
-    }
-
-    /// Yields the committed log from `start_lsn` on, and ends only after an error. It polls, at
-    /// most 100 ms apart, and takes no streaming lease.
-    pub fn follow_timeline(
-        &self,
-        timeline: TimelineId,
-        start_lsn: Lsn,
-    ) -> BoxStream<'static, Result<Bytes, ClientError>> {
-        let ranges =
-            stream::try_unfold((self.clone(), start_lsn), move |(reader, lsn)| async move {
-                let start_time = Instant::now();
-                loop {
-                    let commit_lsn = reader.get_commit_lsn(timeline).await?;
-                    if commit_lsn > lsn {
-                        let chunks = reader.stream_range(timeline, lsn..commit_lsn);
-                        return Ok::<_, ClientError>(Some((chunks, (reader, commit_lsn))));
-                    }
-                    tokio::time::sleep(get_poll_delay(start_time.elapsed())).await;
-                }
-            });
-        end_after_error(ranges.try_flatten().boxed())
     }
 
     async fn read_chunk(

@@ -138,7 +138,7 @@ pub struct Append {
 
 /// Grants the streaming lease at `epoch`. The replica confirms at once with
 /// [`super::ReplyBody::Data`], which is empty if no byte is ready.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Subscribe {
     pub epoch: StreamEpoch,
     /// The consumer's position.
@@ -149,6 +149,9 @@ pub struct Subscribe {
     /// at most this many per second. Otherwise it skips them and sends a notice: an empty message
     /// at its `commit_lsn`. Version 0.2.0 ignores it.
     pub max_copy_rate: Option<u32>,
+    /// Takes no lease, and needs only the right to read. The stream sends a notice instead of any
+    /// bytes that are not in memory or exceed the credit, and an empty message when a seal starts.
+    pub is_read_only: bool,
 }
 
 /// Reads committed bytes without a lease. Answered by [`super::ReplyBody::Read`].

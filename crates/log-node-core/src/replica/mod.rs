@@ -236,6 +236,7 @@ impl Replica {
         }
         if has_new_history {
             self.log.record_new_history(context);
+            self.announce_seal(context);
             self.detach_writer(context);
             self.elected_session = None;
         }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use walbroker_catalog::ConsumerSpec;
+use walbroker_core::flow::MemoryOwner;
 use walbroker_core::protocol::{Refusal, ReplicaState, SessionRole, Subscribe};
 use walbroker_core::{Lsn, StreamEpoch};
 
@@ -10,7 +11,7 @@ use super::Replica;
 use crate::SessionId;
 use crate::context::Context;
 use crate::read_queue::ReadPurpose;
-use crate::streams::{StreamHeader, StreamRange};
+use crate::streams::{StreamHeader, StreamKind, StreamRange};
 
 impl Replica {
     /// Returns whether a subscription with `epoch` is a follower's.
@@ -26,12 +27,17 @@ impl Replica {
         subscribe: Subscribe,
     ) -> Result<(), Refusal> {
         self.check_readable(subscribe.lsn)?;
-        let is_follower = self.is_follower_epoch(subscribe.epoch);
-        if !is_follower {
-            let role = context
-                .sessions
-                .get_session(session)
-                .map(|state| state.role);
+        let state = context.sessions.get_session(session);
+        let role = state.map(|state| state.role);
+        let kind = match role.map(MemoryOwner::from) {
+            Some(MemoryOwner::Tenant(_)) if subscribe.is_read_only => {
+                StreamKind::TenantSubscription
+            }
+            _ if subscribe.is_read_only => StreamKind::Subscription,
+            _ if self.is_follower_epoch(subscribe.epoch) => StreamKind::Follower,
+            _ => StreamKind::Lease,
+        };
+        if kind == StreamKind::Lease {
             let is_shard_owner = matches!(self.spec.consumer, ConsumerSpec::Shard(_))
                 && matches!(role, Some(SessionRole::Consumer { node, .. }) if self.consumer_node == Some(node));
             self.streams
@@ -49,7 +55,8 @@ impl Replica {
             });
         }
         let claim = self.streams.get_epoch().claim;
-        (self.streams).open_stream(context, header, session, subscribe, is_follower);
+        self.streams
+            .open_stream(context, header, session, subscribe, kind);
         if self.streams.get_epoch().claim != claim {
             match self.spec.consumer {
                 // Only the replicas fence an external consumer, even before the first writer.
@@ -76,7 +83,21 @@ impl Replica {
         session: SessionId,
         epoch: StreamEpoch,
     ) {
-        self.streams.close_stream(context, session, epoch);
+        self.streams
+            .close_stream(context, self.spec.id, session, epoch);
+    }
+
+    /// Ends the stream of the closed `session`.
+    pub(crate) fn end_session_stream(&mut self, context: &mut Context, session: SessionId) {
+        self.streams.close_session(context, self.spec.id, session);
+    }
+
+    /// Tells the subscribers of a new sealed term, after which no byte may follow.
+    pub(super) fn announce_seal(&self, context: &mut Context) {
+        if self.acceptor.history.get_term().is_sealed() {
+            self.streams
+                .announce_term(context, self.get_stream_header());
+        }
     }
 
     pub(crate) fn has_any_consumer(&self, sessions: &FxHashSet<SessionId>) -> bool {
@@ -89,12 +110,12 @@ impl Replica {
         sessions: &FxHashSet<SessionId>,
     ) {
         while let Some(session) = self.streams.find_session(sessions) {
-            self.streams.close_session(context, session);
+            self.end_session_stream(context, session);
         }
     }
 
     pub(crate) fn get_stream_count(&self) -> usize {
-        self.streams.get_count()
+        self.streams.count_consumer_streams()
     }
 
     /// Continues a stream that was removed from the `waiting_streams` of `session`.

@@ -83,7 +83,7 @@ fn start_subscribed_cluster(timeline: TimelineId, node: NodeId, claim: u64) -> C
         epoch: StreamEpoch { claim, counter: 1 },
         lsn: Lsn(0),
         term: Term(0),
-        max_copy_rate: None,
+        ..Subscribe::default()
     };
     cluster.send_timeline_request(session, timeline, RequestBody::Subscribe(subscribe));
     cluster
@@ -163,7 +163,7 @@ fn known_issue_lagging_replica_fences_a_consumer_that_has_returned() {
         epoch: StreamEpoch { claim, counter },
         lsn: Lsn(0),
         term: Term(0),
-        max_copy_rate: None,
+        ..Subscribe::default()
     };
     cluster.send_timeline_request(session, timeline, RequestBody::Subscribe(subscribe));
     let is_fenced = |cluster: &mut Cluster| {

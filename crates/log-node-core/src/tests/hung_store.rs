@@ -103,7 +103,7 @@ fn local_stream_passes_hung_streams_of_its_session() {
             },
             lsn,
             term: Term(0),
-            max_copy_rate: None,
+            ..Subscribe::default()
         })
     };
     for trimmed_bytes in [64 << 10, 1 << 20] {

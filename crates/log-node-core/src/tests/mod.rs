@@ -19,6 +19,7 @@ mod slow_writes;
 mod states;
 mod store_checks;
 mod stored_promises;
+mod subscriptions;
 mod tail_extents;
 mod tenant_shares;
 mod tenants;

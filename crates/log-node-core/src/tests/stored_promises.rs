@@ -60,7 +60,7 @@ fn claim_of_an_external_consumer_is_stored_before_the_first_writer() {
         },
         lsn: Lsn(0),
         term: Term(0),
-        max_copy_rate: None,
+        ..Subscribe::default()
     });
     cluster.nodes[0].handle_requests(cluster.now, session, vec![Request { timeline, body }]);
     let operation = cluster.nodes[0]

@@ -216,7 +216,7 @@ async fn invalid_requests_are_refused_and_change_nothing() {
             epoch,
             lsn: Lsn(0),
             term,
-            max_copy_rate: None,
+            ..Subscribe::default()
         })
     });
     let refusal = fixture

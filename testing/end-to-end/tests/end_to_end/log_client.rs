@@ -1,6 +1,7 @@
 //! The writers and the reader of `walbroker-client`.
 
 mod consumer_moves;
+mod subscriptions;
 mod timeouts;
 
 use std::time::{Duration, Instant};

@@ -211,7 +211,7 @@ async fn log_node_refuses_the_requests_of_other_roles() {
         epoch: Default::default(),
         lsn: Lsn(0),
         term: Term(0),
-        max_copy_rate: None,
+        ..Subscribe::default()
     });
     let uploaded = RequestBody::Uploaded(Lsn(SEGMENT_BYTES));
     for (sender, body) in [

@@ -7,9 +7,9 @@ use walbroker_catalog::TimelineSpec;
 use walbroker_core::{Lsn, NodeId};
 use walbroker_log_node_core::list_stored_replicas;
 
-use crate::process::{BrokerProcess, LogNodeProcess, PageServerProcess};
+use crate::process::{BrokerProcess, LogNodeProcess, PageServerProcess, SubscriberProcess};
 use crate::timeline::round_to_segment;
-use crate::{BROKERS, LOG_NODES, PAGE_SERVERS, Simulation, WRITERS};
+use crate::{BROKERS, LOG_NODES, PAGE_SERVERS, SUBSCRIBER, Simulation, WRITERS};
 
 /// P2's limit, which also covers reconciliation, streaming and trimming here.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -70,6 +70,14 @@ impl Simulation {
     }
 
     fn find_unfinished_work(&self) -> Option<String> {
+        let subscriber = self.find_process::<SubscriberProcess>(SUBSCRIBER);
+        self.find_unfinished_timeline().or_else(|| {
+            let is_behind = subscriber?.is_behind(&self.world);
+            is_behind.then(|| "a subscription is behind".to_owned())
+        })
+    }
+
+    fn find_unfinished_timeline(&self) -> Option<String> {
         self.world.catalog.iter_timelines().find_map(|spec| {
             let problem = self
                 .find_timeline_problem(spec)

@@ -10,6 +10,7 @@ mod progress;
 mod reader;
 mod replacement;
 mod sessions;
+mod subscriber;
 mod tasks;
 mod writer;
 
@@ -27,6 +28,7 @@ pub(crate) use self::faulty_client::FaultyClientProcess;
 pub(crate) use self::log_node::LogNodeProcess;
 pub(crate) use self::operator::OperatorProcess;
 pub(crate) use self::page_server::PageServerProcess;
+pub(crate) use self::subscriber::SubscriberProcess;
 pub(crate) use self::writer::WriterProcess;
 use crate::network::{Packet, Socket};
 use crate::store::{StoreReply, StoreRequest};

@@ -29,10 +29,15 @@ use self::page_memory::PAGE_MEMORY_SIZES;
 pub use self::runner::{SeedResults, run_seeds};
 pub use self::store_faults::FIRST_STORE_FAULT_SEED;
 use self::store_faults::STORE_OPERATIONS;
-use crate::{Coverage, Fault, LOG_NODES, SEGMENT_BYTES, Simulation, SimulationSettings, WRITERS};
+use crate::{
+    Coverage, Fault, LOG_NODES, SEGMENT_BYTES, SUBSCRIBER, Simulation, SimulationSettings, WRITERS,
+};
 
 /// These always draw the least upload memory, the most faults and the most appends.
 const STRESS_SEEDS: Range<u64> = 1 << 31..1 << 32;
+
+/// These also run a subscriber. Other seeds omit it, so that each keeps its schedule.
+pub const SUBSCRIBER_SEEDS: Range<u64> = 1 << 30..1 << 31;
 
 struct RandomRun {
     simulation: Simulation,
@@ -80,6 +85,9 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
         .trace_line(format_args!("{settings:?}"));
     if matches!(seed % 8, 2 | 7) {
         run.slow_down_store();
+    }
+    if SUBSCRIBER_SEEDS.contains(&seed) {
+        run.simulation.start_node(SUBSCRIBER);
     }
     run.inject_faults();
     run.heal_fleet();

@@ -37,7 +37,7 @@ fn subscribe_once(
         epoch: StreamEpoch { claim, counter },
         lsn: Lsn(0),
         term: Term(0),
-        max_copy_rate: None,
+        ..Subscribe::default()
     });
     let timeline = TIMELINE;
     log_node.handle_requests(now, session, vec![Request { timeline, body }]);

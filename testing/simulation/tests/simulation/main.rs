@@ -18,6 +18,7 @@ mod seals;
 mod seeds;
 mod slow_store;
 mod streaming;
+mod subscriptions;
 mod tail_extents;
 mod time_limits;
 mod trimming;

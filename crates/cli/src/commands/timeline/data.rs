@@ -40,7 +40,7 @@ pub(crate) struct ReadArguments {
     /// LSN after the last byte, which has until --timeout to commit [default: the end of the committed log]
     #[arg(long, value_name = "LSN")]
     end_lsn: Option<Lsn>,
-    /// Keep printing bytes as they commit, until Ctrl-C
+    /// Keep printing bytes as they commit, until the timeline is sealed
     #[arg(long, conflicts_with = "end_lsn")]
     follow: bool,
 }

@@ -19,7 +19,7 @@ convert_structs! {
     Elected => log_request::Elected { membership_version, writer, candidacy, history, signed_votes }
     Append => log_request::Append { membership_version, term, lsn, commit_lsn, data }
     Reserve => log_request::Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
-    Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate }
+    Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate, is_read_only }
     Read => log_request::Read { request_id, lsn, max_bytes }
     Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes, held_lsn }
     PeerFlushed => log_request::Flushed { membership_version, term, checksum }

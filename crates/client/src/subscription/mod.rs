@@ -1,0 +1,160 @@
+//! Receives committed bytes by push, without a lease.
+
+mod task;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use walbroker_client_core::subscriber::{Cursor, Step};
+use walbroker_core::protocol::MAX_CHUNK_BYTES;
+use walbroker_core::{Lsn, TimelineId};
+
+use self::task::FeedHandle;
+pub(crate) use self::task::FeedRegistry;
+use crate::{ClientError, LogReader};
+
+/// The committed log of one timeline, from some LSN on, with no gap and no duplicate.
+///
+/// All subscriptions of one [`LogReader`] to a timeline share two streams. A subscription that is
+/// behind them reads instead, so one that is not polled delays no other. None holds back trimming.
+///
+/// ```no_run
+/// # async fn run_example(client: walbroker_client::Client, timeline: walbroker_core::TimelineId) -> Result<(), walbroker_client::ClientError> {
+/// let start_lsn = client.find_timeline(timeline).await?.start_lsn;
+/// let mut subscription = client.get_reader().subscribe(timeline, start_lsn).await?;
+/// while let Some(chunk) = subscription.next_chunk().await? {
+///     println!("{} bytes, up to LSN {}", chunk.len(), subscription.get_lsn());
+/// }
+/// println!("the timeline is sealed");
+/// # Ok(())
+/// # }
+/// ```
+pub struct Subscription {
+    reader: LogReader,
+    timeline: TimelineId,
+    feed: FeedHandle,
+    cursor: Cursor,
+    /// The read in progress, which continues at the cursor.
+    read: Option<BoxStream<'static, Result<Bytes, ClientError>>>,
+}
+
+/// What a [`Subscription`] has next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SubscriptionItem {
+    /// At most 1 MiB, and not empty.
+    Data(Bytes),
+    /// These committed bytes are not in memory. The caller reads any prefix of them, and passes its
+    /// length to [`Subscription::skip_bytes`].
+    Gap(Range<Lsn>),
+    /// The timeline is sealed at this LSN, and no byte is left.
+    Sealed(Lsn),
+}
+
+impl LogReader {
+    /// Subscribes to the log from `start_lsn`, which may be trimmed or not yet written.
+    pub async fn subscribe(
+        &self,
+        timeline: TimelineId,
+        start_lsn: Lsn,
+    ) -> Result<Subscription, ClientError> {
+        self.find_timeline(timeline).await?;
+        Ok(Subscription {
+            reader: self.clone(),
+            timeline,
+            feed: self.get_feeds().open_feed(timeline).await?,
+            cursor: Cursor::new(start_lsn),
+            read: None,
+        })
+    }
+
+    /// Yields the chunks of a [`Subscription`]. It ends at a seal, or after its first error.
+    pub fn follow_timeline(
+        &self,
+        timeline: TimelineId,
+        start_lsn: Lsn,
+    ) -> BoxStream<'static, Result<Bytes, ClientError>> {
+        let reader = self.clone();
+        let chunks = stream::once(async move {
+            let subscription = reader.subscribe(timeline, start_lsn).await?;
+            Ok::<_, ClientError>(stream::try_unfold(subscription, |mut subscription| async {
+                let chunk = subscription.next_chunk().await?;
+                Ok(chunk.map(|chunk| (chunk, subscription)))
+            }))
+        });
+        chunks.try_flatten().boxed()
+    }
+}
+
+impl Subscription {
+    /// Returns the LSN of the next byte.
+    pub fn get_lsn(&self) -> Lsn {
+        self.cursor.get_lsn()
+    }
+
+    /// Returns an LSN below which every byte is committed. It can trail the writer's.
+    pub fn get_commit_lsn(&self) -> Lsn {
+        self.feed.receiver.borrow().get_commit_lsn()
+    }
+
+    /// Waits for the next committed bytes, at most 1 MiB. Returns `None` after the last byte of a
+    /// sealed timeline. Cancel-safe.
+    ///
+    /// It fails if the timeline is deleted, or if the client's timeout passes without a quorum or
+    /// without a replica that can read the next byte. A later call continues at the same LSN.
+    pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
+        loop {
+            if let Some(read) = &mut self.read {
+                let result = read.try_next().await;
+                if let Ok(Some(data)) = &result {
+                    self.cursor.advance_position(data.len());
+                    return result;
+                }
+                self.read = None;
+                result?;
+            }
+            match self.next_item().await? {
+                SubscriptionItem::Data(data) => return Ok(Some(data)),
+                SubscriptionItem::Gap(range) => {
+                    self.read = Some(self.reader.stream_range(self.timeline, range));
+                }
+                SubscriptionItem::Sealed(_) => return Ok(None),
+            }
+        }
+    }
+
+    /// Like [`Self::next_chunk`], for a caller that schedules the reads itself. Cancel-safe.
+    pub async fn next_item(&mut self) -> Result<SubscriptionItem, ClientError> {
+        self.read = None;
+        loop {
+            let step = self
+                .cursor
+                .select_step(&self.feed.receiver.borrow_and_update());
+            match step {
+                Step::Deliver(data) => {
+                    debug_assert!(data.len() <= MAX_CHUNK_BYTES);
+                    self.cursor.advance_position(data.len());
+                    return Ok(SubscriptionItem::Data(data));
+                }
+                Step::Read(range) => return Ok(SubscriptionItem::Gap(range)),
+                Step::End(lsn) => return Ok(SubscriptionItem::Sealed(lsn)),
+                Step::Fail(error) => return Err(error),
+                Step::FindSealedEnd => {
+                    let end_lsn = self.reader.find_sealed_end(self.timeline).await?;
+                    self.cursor.set_sealed_lsn(end_lsn);
+                }
+                Step::Wait => {
+                    let result = self.feed.receiver.changed().await;
+                    result.map_err(|_| ClientError::Closed)?;
+                }
+            }
+        }
+    }
+
+    /// Continues after the next `byte_count` bytes.
+    pub fn skip_bytes(&mut self, byte_count: usize) {
+        self.read = None;
+        self.cursor.advance_position(byte_count);
+    }
+}
