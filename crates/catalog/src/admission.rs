@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{Generation, NodeId};
+use walbroker_core::{Generation, NodeId, define_message};
 
 use super::{Catalog, CatalogError, NodeState};
 
 /// A change to the admission of one log node. It is refused unless its `generation` is current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum AdmissionChange {
     /// Supersedes `generation`, under which the node has been silent, and the disk generations of
     /// its starts since. `unix_seconds` is the author's wall clock.
@@ -30,12 +31,14 @@ pub struct Admission {
     exclusion_unix_seconds: u64,
 }
 
+define_message!(Admission { generation = 1, exclusion_unix_seconds = 2 });
+
 impl Catalog {
     /// Returns the generation of `node` with its exclusion epoch, as sessions carry it.
     pub fn get_quorum_generation(&self, node: NodeId) -> Generation {
         let disk_generation = self.get_node(node).map(|spec| spec.generation);
         let disk_generation = disk_generation.unwrap_or_default();
-        match self.extension.admissions.get(&node) {
+        match self.tables.admissions.get(&node) {
             None => disk_generation,
             Some(Admission { generation, .. })
                 if generation.get_disk_generation() == disk_generation =>
@@ -49,14 +52,14 @@ impl Catalog {
 
     /// Returns since when, by a peer's wall clock, `node` has been excluded without interruption.
     pub fn get_exclusion_unix_seconds(&self, node: NodeId) -> Option<u64> {
-        let admission = self.extension.admissions.get(&node)?;
+        let admission = self.tables.admissions.get(&node)?;
         (self.get_quorum_generation(node).is_excluded() && self.require_node(node).is_ok())
             .then_some(admission.exclusion_unix_seconds)
     }
 
     /// Returns whether the operator has declared the current disk of `node` lost.
     pub fn is_disk_declared_lost(&self, node: NodeId) -> bool {
-        let declared = self.extension.lost_disks.get(&node);
+        let declared = self.tables.lost_disks.get(&node);
         (self.get_node(node)).is_some_and(|spec| {
             spec.state == NodeState::Draining && declared == Some(&spec.generation)
         })
@@ -66,11 +69,11 @@ impl Catalog {
     pub(super) fn advance_generation(&mut self, node: NodeId) -> Result<(), CatalogError> {
         let generation = self.require_node(node)?.generation.next();
         if self.get_quorum_generation(node).is_excluded() {
-            let admission = &mut self.extension.admissions[&node];
+            let admission = &mut self.tables.admissions[&node];
             admission.generation = admission.generation.merge(generation);
         }
         if self.is_disk_declared_lost(node) {
-            self.extension.lost_disks.insert(node, generation);
+            self.tables.lost_disks.insert(node, generation);
         }
         self.nodes[&node].generation = generation;
         Ok(())
@@ -93,16 +96,16 @@ impl Catalog {
                 (admitted.to_excluded(), unix_seconds)
             }
             AdmissionChange::Admit { generation } if generation == admitted => {
-                if self.extension.lost_disks.remove(&node).is_some() {
-                    self.extension.node_versions.insert(node, self.version);
+                if self.tables.lost_disks.remove(&node).is_some() {
+                    self.tables.node_versions.insert(node, self.version);
                 }
                 (generation, 0)
             }
             AdmissionChange::DeclareDiskLost { generation }
                 if generation == current && state == NodeState::Draining =>
             {
-                (self.extension.lost_disks).insert(node, current.get_disk_generation());
-                self.extension.node_versions.insert(node, self.version);
+                (self.tables.lost_disks).insert(node, current.get_disk_generation());
+                self.tables.node_versions.insert(node, self.version);
                 return Ok(());
             }
             _ => return Err(CatalogError::StaleAdmission(node)),
@@ -111,7 +114,7 @@ impl Catalog {
             generation,
             exclusion_unix_seconds,
         };
-        self.extension.admissions.insert(node, admission);
+        self.tables.admissions.insert(node, admission);
         Ok(())
     }
 }

@@ -3,94 +3,81 @@
 use std::sync::Arc;
 
 use imbl::ordmap;
-use serde::{Deserialize, Serialize};
 use thiserror::Error;
-use walbroker_core::{BatchId, CatalogVersion, ClusterId, ShardId, TenantId, TimelineId};
+use walbroker_core::{
+    BatchId, CatalogVersion, ClusterId, FormatLevel, ShardId, TenantId, TimelineId,
+};
 
 use super::{
-    Archival, Catalog, CatalogPosition, CatalogScope, ExtensionChanges, FollowerTable,
-    MAX_TOMBSTONE_COUNT, NodeSpec, ShardSpec, TimelineSpec,
+    Archival, Catalog, CatalogPosition, CatalogScope, FollowerTable, MAX_TOMBSTONE_COUNT, NodeSpec,
+    ShardSpec, TableChanges, TimelineSpec,
 };
 
 /// The entries that changed from `base_version` to `version`. A snapshot is a batch whose
 /// `base_version` is 0.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
+    /// The level of the catalog at `version`, at which the batch is stored.
+    pub format_level: FormatLevel,
+    /// Whether the catalog has a lower level at `base_version`.
+    pub raises_format_level: bool,
     pub cluster: ClusterId,
     pub base_version: CatalogVersion,
     pub version: CatalogVersion,
-    pub nodes: Vec<NodeSpec>,
-    pub shards: Vec<ShardSpec>,
-    pub timelines: Vec<TimelineSpec>,
-    /// The timelines that left the scope. Under [`CatalogScope::All`] these are tombstones.
-    pub removed_timelines: Vec<TimelineId>,
     /// The id of the chain's batch at `version`. The author sets it in a planned batch.
-    #[serde(skip)]
     pub id: Option<BatchId>,
-    #[serde(skip)]
-    pub extension: BatchExtension,
-    #[serde(skip)]
-    pub trailer: BatchTrailer,
-    /// [`Catalog::get_recovery_version`], if it has changed. Version 0.4.0 ignores it.
-    #[serde(skip)]
-    pub recovery_version: Option<CatalogVersion>,
-    /// The tenant of each of `removed_timelines`. It is empty if `base_version` has all those
-    /// timelines. Version 0.4.0 ignores it.
-    #[serde(skip)]
-    pub tombstone_tenants: Vec<Option<TenantId>>,
-    /// The version up to which the author's catalog may lack change versions. `None` if the author
-    /// records none, as version 0.4.0, which ignores it.
-    #[serde(skip)]
-    pub unrecorded_version: Option<CatalogVersion>,
-}
-
-/// What is stored after the body of a [`Batch`], where version 0.2.0 ignores it. A batch of that
-/// version has the default value.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BatchExtension {
     /// The id of the chain's batch at `base_version`.
     pub predecessor: Option<BatchId>,
-    /// Whether `removed_timelines` may name timelines that still exist outside the scope.
-    pub is_scoped: bool,
     /// The commit requests that the batch completes, so that a repeated request is recognized.
     pub request_ids: Vec<u128>,
-    /// Set by the recovery of a restored store: the version of the lost history that it has reached.
-    pub content_version: Option<CatalogVersion>,
-    pub archival: Option<Archival>,
-    pub changes: ExtensionChanges,
-}
-
-/// What is stored after the [`BatchExtension`], where version 0.3.0 ignores it. A batch of that
-/// version has the default value.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BatchTrailer {
     /// The commit requests that were answered without an effect, so that no late copy has one.
     pub rejected_request_ids: Vec<u128>,
+
+    pub nodes: Vec<NodeSpec>,
+    pub shards: Vec<ShardSpec>,
     /// The whole table, if it has changed.
     pub followers: Option<FollowerTable>,
+    pub timelines: Vec<TimelineSpec>,
+    pub tables: TableChanges,
+    /// The timelines that left the scope. Under [`CatalogScope::All`] these are tombstones.
+    pub removed_timelines: Vec<TimelineId>,
+    /// Whether `removed_timelines` may name timelines that still exist outside the scope.
+    pub is_scoped: bool,
+    /// The tenant of each of `removed_timelines`. It is empty if `base_version` has all those timelines.
+    pub tombstone_tenants: Vec<Option<TenantId>>,
+    pub archival: Option<Archival>,
+
+    /// Set by the recovery of a restored store: the version of the lost history that it has reached.
+    pub content_version: Option<CatalogVersion>,
+    /// [`Catalog::get_recovery_version`], if it has changed.
+    pub recovery_version: Option<CatalogVersion>,
+    /// The version up to which the author's catalog may lack change versions. `None` if the author
+    /// records none, as release 0.4.0.
+    pub unrecorded_version: Option<CatalogVersion>,
 }
 
 impl Batch {
     /// Returns whether the batch records the outcome of a commit request. It may still be empty.
     pub fn has_outcomes(&self) -> bool {
-        !(self.extension.request_ids.is_empty() && self.trailer.rejected_request_ids.is_empty())
+        !(self.request_ids.is_empty() && self.rejected_request_ids.is_empty())
     }
 
     /// Returns about how many timelines an application of the batch visits.
     pub fn estimate_work(&self) -> usize {
-        let archived_count = usize::from(self.extension.archival.is_some()) * MAX_TOMBSTONE_COUNT;
+        let archived_count = usize::from(self.archival.is_some()) * MAX_TOMBSTONE_COUNT;
         self.timelines.len() + self.removed_timelines.len() + archived_count
     }
 
     /// Returns whether the batch changes no entry.
     pub fn is_empty(&self) -> bool {
-        self.nodes.is_empty()
+        !self.raises_format_level
+            && self.nodes.is_empty()
             && self.shards.is_empty()
-            && self.trailer.followers.is_none()
+            && self.followers.is_none()
             && self.timelines.is_empty()
             && self.removed_timelines.is_empty()
-            && self.extension.archival.is_none()
-            && self.extension.changes == ExtensionChanges::default()
+            && self.archival.is_none()
+            && self.tables == TableChanges::default()
     }
 }
 
@@ -131,7 +118,7 @@ impl CatalogPosition {
                 version: self.version,
             });
         }
-        match (batch.extension.predecessor, self.batch_id) {
+        match (batch.predecessor, self.batch_id) {
             (Some(expected), Some(actual)) if expected != actual => {
                 Err(BatchError::Fork(self.version))
             }
@@ -144,27 +131,26 @@ impl Catalog {
     /// Returns the batch that turns `previous`, an earlier version in the same scope, into `self`.
     pub fn compute_batch(&self, previous: &Self) -> Batch {
         let mut batch = Batch {
+            format_level: self.format_level,
+            raises_format_level: self.format_level > previous.format_level,
             cluster: self.cluster,
             base_version: previous.version,
             version: self.version,
             nodes: collect_new_values(&previous.nodes, &self.nodes),
             shards: collect_new_values(&previous.shards, &self.shards),
             id: self.batch_id,
-            extension: BatchExtension {
-                predecessor: previous.batch_id,
-                is_scoped: matches!(self.scope, CatalogScope::Node(_)),
-                request_ids: Vec::new(),
-                content_version: self.find_recovered_version(),
-                archival: self.compute_archival(previous),
-                changes: self.extension.compute_changes(&previous.extension),
-            },
+            predecessor: previous.batch_id,
+            is_scoped: matches!(self.scope, CatalogScope::Node(_)),
+            content_version: self.find_recovered_version(),
+            archival: self.compute_archival(previous),
+            tables: self.tables.compute_changes(&previous.tables),
             recovery_version: Some(self.recovery_version)
                 .filter(|&version| version != previous.recovery_version),
             unrecorded_version: Some(self.unrecorded_version),
             ..Batch::default()
         };
         if self.followers != previous.followers {
-            batch.trailer.followers = Some(FollowerTable::clone(&self.followers));
+            batch.followers = Some(FollowerTable::clone(&self.followers));
         }
         for (timeline, spec) in self.iter_timeline_changes(previous) {
             match spec {
@@ -198,19 +184,22 @@ impl Catalog {
         // The final shard owners decide the scope, so they precede the timelines of every batch.
         for batch in batches {
             next.get_position().check_continuity(batch)?;
-            // A batch cannot supply the extension entries that a cache of version 0.2.0 lacks.
+            // A batch cannot supply the tables that a cache of version 0.2.0 lacks.
             let is_complete = next.batch_id.is_some() || next.version == CatalogVersion(0);
             next.batch_id = batch.id.filter(|_| is_complete);
             next.version = batch.version;
+            // A recovery can join the chain to a later batch of a lower level.
+            next.format_level = next.format_level.max(batch.format_level);
             next.recovery_version = batch.recovery_version.unwrap_or(next.recovery_version);
             next.note_unrecorded_fleet_changes(batch);
-            next.last_recovery =
-                (batch.extension.content_version).map(|content| (batch.version, content));
+            next.last_recovery = batch
+                .content_version
+                .map(|content| (batch.version, content));
             next.nodes
                 .extend(batch.nodes.iter().map(|node| (node.id, node.clone())));
             next.shards
                 .extend(batch.shards.iter().map(|shard| (shard.id, *shard)));
-            if let Some(followers) = &batch.trailer.followers {
+            if let Some(followers) = &batch.followers {
                 next.followers = Arc::new(followers.clone());
             }
         }
@@ -220,16 +209,16 @@ impl Catalog {
             for spec in &batch.timelines {
                 next.put_timeline(*spec);
             }
-            next.extension.apply_changes(&batch.extension.changes);
+            next.tables.apply_changes(&batch.tables);
             for (index, &timeline) in batch.removed_timelines.iter().enumerate() {
-                if batch.extension.is_scoped {
+                if batch.is_scoped {
                     next.remove_timeline(timeline);
                 } else {
                     let tenant = batch.tombstone_tenants.get(index).copied().flatten();
                     next.put_tombstone(timeline, tenant);
                 }
             }
-            if let Some(archival) = &batch.extension.archival {
+            if let Some(archival) = &batch.archival {
                 next.apply_archival(archival);
             }
         }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{
-    Generation, MAX_LSN, Membership, MembershipVersion, NodeId, RackKey, Replacement, ShardId,
-    TimelineId,
+    FormatLevel, Generation, MAX_LSN, Membership, MembershipVersion, NodeId, RackKey, Replacement,
+    ShardId, TimelineId,
 };
 
 use super::{
@@ -21,6 +21,7 @@ pub(super) const MAX_NAME_BYTES: usize = 260;
 
 /// A request to change the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum Change {
     /// Adds a node or updates its address. A new page server receives new, empty shards while the
     /// fleet has fewer than [`SHARDS_PER_PAGE_SERVER`] for each.
@@ -42,7 +43,7 @@ pub enum Change {
     },
     /// Gives a shard to an active page server.
     AssignShard { shard: ShardId, owner: NodeId },
-    /// A committer of version 0.3.0 refuses it, and its author then commits by itself.
+    /// Changes which page servers replay a shard beside its owner.
     ChangeFollowers(FollowerChange),
     /// Adds a timeline, usually one from [`Catalog::place_timelines`].
     CreateTimeline(TimelineSpec),
@@ -75,6 +76,12 @@ pub enum Change {
     AbortMove {
         timeline: TimelineId,
         version: MembershipVersion,
+    },
+    /// See [`Catalog::plan_format_upgrade`]. It is refused unless `nodes` has every node that is not
+    /// removed, with its generation.
+    RaiseFormatLevel {
+        level: FormatLevel,
+        nodes: Vec<(NodeId, Generation)>,
     },
 }
 
@@ -146,6 +153,7 @@ impl Catalog {
     }
 
     fn apply_change(&mut self, change: Change) -> Result<(), CatalogError> {
+        self.require_format_level(change.get_min_format_level())?;
         match change {
             Change::RegisterNode(registration) => self.register_node(registration),
             Change::RequireNode { node, expected } => (self.get_node(node) == expected.as_ref())
@@ -183,6 +191,7 @@ impl Catalog {
             Change::AbortMove { timeline, version } => {
                 self.end_move(timeline, version, |membership| membership.members)
             }
+            Change::RaiseFormatLevel { level, nodes } => self.raise_format_level(level, &nodes),
         }
     }
 
@@ -279,8 +288,8 @@ impl Catalog {
             }
         }
         self.nodes[&node].state = state;
-        self.extension.lost_disks.remove(&node);
-        self.extension.node_versions.insert(node, self.version);
+        self.tables.lost_disks.remove(&node);
+        self.tables.node_versions.insert(node, self.version);
         Ok(())
     }
 
@@ -338,9 +347,7 @@ impl Catalog {
         }
         let consumer = node.map_or(ConsumerSpec::NONE, ConsumerSpec::External);
         if consumer != spec.consumer {
-            self.extension
-                .consumer_versions
-                .insert(timeline, self.version);
+            self.tables.consumer_versions.insert(timeline, self.version);
         }
         self.put_timeline(TimelineSpec { consumer, ..spec });
         Ok(())

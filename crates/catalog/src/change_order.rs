@@ -10,7 +10,7 @@ use std::fmt;
 use imbl::OrdMap;
 use walbroker_core::{CatalogVersion, NodeId, ShardId, TimelineId};
 
-use super::extension::ExtensionState;
+use super::tables::Tables;
 use super::{Batch, Catalog, NodeSpec, NodeState, ShardSpec, TimelineSpec};
 
 /// A value that has a change version.
@@ -31,7 +31,7 @@ impl fmt::Display for CatalogEntry {
     }
 }
 
-type VersionAccessor<K> = fn(&ExtensionState) -> &OrdMap<K, CatalogVersion>;
+type VersionAccessor<K> = fn(&Tables) -> &OrdMap<K, CatalogVersion>;
 
 impl Catalog {
     /// Compares this catalog's last change of `key` with that of `other`. Returns `None` if the one
@@ -43,7 +43,7 @@ impl Catalog {
         key: K,
     ) -> Option<Ordering> {
         let [version, other_version] =
-            [self, other].map(|catalog| get_versions(&catalog.extension).get(&key).copied());
+            [self, other].map(|catalog| get_versions(&catalog.tables).get(&key).copied());
         let order = version.cmp(&other_version);
         let lower = if order.is_lt() { self } else { other };
         (order.is_eq() || version.max(other_version) > Some(lower.unrecorded_version))
@@ -59,8 +59,8 @@ impl Catalog {
         get_versions: VersionAccessor<K>,
         key: K,
     ) -> Option<CatalogVersion> {
-        let version = *get_versions(&self.extension).get(&key)?;
-        let known_version = *get_versions(&known.extension).get(&key)?;
+        let version = *get_versions(&self.tables).get(&key)?;
+        let known_version = *get_versions(&known.tables).get(&key)?;
         // With equal versions, a later change of version 0.4.0 explains different values too.
         let is_recorded = version > self.unrecorded_version.max(known.unrecorded_version);
         (version < known_version || (version == known_version && is_recorded))
@@ -124,7 +124,7 @@ impl Catalog {
         let version = batch.unrecorded_version.or_else(|| {
             // The difference of several versions hides a change and its reversal.
             let may_have_change = batch.version != batch.base_version.next()
-                || !batch.extension.changes.lost_disks.is_empty()
+                || !batch.tables.lost_disks.is_empty()
                 || batch.nodes.iter().any(has_new_state)
                 || batch.shards.iter().any(has_new_owner);
             may_have_change.then_some(batch.version)
@@ -153,9 +153,9 @@ impl Catalog {
         }
         let (mut ancestor, version) = (self.clone(), chain.unrecorded_version);
         ancestor.unrecorded_version = CatalogVersion(0);
-        retain_later(&mut ancestor.extension.consumer_versions, version);
-        retain_later(&mut ancestor.extension.node_versions, version);
-        retain_later(&mut ancestor.extension.shard_versions, version);
+        retain_later(&mut ancestor.tables.consumer_versions, version);
+        retain_later(&mut ancestor.tables.node_versions, version);
+        retain_later(&mut ancestor.tables.shard_versions, version);
         ancestor
     }
 
@@ -168,7 +168,7 @@ impl Catalog {
             first.clone().union_with(second.clone(), Ord::max)
         }
         self.unrecorded_version = first.unrecorded_version.max(second.unrecorded_version);
-        let (next, first, second) = (&mut self.extension, &first.extension, &second.extension);
+        let (next, first, second) = (&mut self.tables, &first.tables, &second.tables);
         next.consumer_versions = merge_maps(&first.consumer_versions, &second.consumer_versions);
         next.node_versions = merge_maps(&first.node_versions, &second.node_versions);
         next.shard_versions = merge_maps(&first.shard_versions, &second.shard_versions);

@@ -2,7 +2,7 @@
 
 use thiserror::Error;
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{Lsn, MembershipVersion, NodeId, ShardId, TimelineId};
+use walbroker_core::{FormatLevel, Lsn, MembershipVersion, NodeId, ShardId, TimelineId};
 
 use super::NodeState;
 use super::change::MAX_NAME_BYTES;
@@ -109,6 +109,19 @@ pub enum CatalogError {
         timeline: TimelineId,
         version: MembershipVersion,
     },
+    #[error(
+        "the request needs format level {required}, but the cluster has level {actual}: install this release on every node, and then run `walbroker cluster upgrade`"
+    )]
+    FormatLevelTooLow {
+        required: FormatLevel,
+        actual: FormatLevel,
+    },
+    #[error("format level {0} is unknown to the committing process, whose highest is {latest}", latest = FormatLevel::LATEST)]
+    UnsupportedFormatLevel(FormatLevel),
+    #[error(
+        "node {0} has registered or restarted since its format level was checked: repeat `walbroker cluster upgrade`"
+    )]
+    UncheckedNode(NodeId),
     #[error("the change needs a catalog with every timeline in scope")]
     PartialScope,
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{Generation, NodeId, ShardId};
+use walbroker_core::{Generation, NodeId, ShardId, define_message};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::follower_ranking::FollowerRanking;
@@ -43,6 +43,7 @@ impl ShardServers {
 
 /// A change to the [`FollowerTable`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum FollowerChange {
     /// Replaces the shard's follower.
     SetFollower { shard: ShardId, node: NodeId },
@@ -66,8 +67,7 @@ struct Entry {
     successor: Option<NodeId>,
 }
 
-/// A batch that changes the table holds all of it, because version 0.3.0 drops it from the batches
-/// that it relays and from its snapshots.
+/// The followers and successors of all shards. A batch that changes the table holds all of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FollowerTable {
     /// Gives every change an effect, so that an author with an outdated table receives the current one.
@@ -75,6 +75,9 @@ pub struct FollowerTable {
     entries: BTreeMap<ShardId, Entry>,
     exit_permits: BTreeMap<NodeId, Generation>,
 }
+
+define_message!(Entry { owner = 1, follower = 2, successor = 3 });
+define_message!(FollowerTable { revision = 1, entries = 2, exit_permits = 3 });
 
 impl FollowerTable {
     fn get_entry(&self, shard: &ShardSpec) -> Entry {
@@ -193,7 +196,7 @@ impl Catalog {
             }
         })?;
         if std::mem::replace(&mut self.shards[&shard].owner, owner) != owner {
-            self.extension.shard_versions.insert(shard, self.version);
+            self.tables.shard_versions.insert(shard, self.version);
         }
         Ok(())
     }

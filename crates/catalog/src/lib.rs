@@ -20,7 +20,7 @@
 //! let specs = catalog.place_timelines(&[TimelineRequest::new(7.into())])?;
 //! catalog.apply_changes(specs.iter().copied().map(Change::CreateTimeline))?;
 //! assert_eq!(catalog.get_consumer_node(specs[0].consumer), Some(NodeId(4)));
-//! # Ok::<(), crate::CatalogError>(())
+//! # Ok::<(), walbroker_catalog::CatalogError>(())
 //! ```
 
 mod admission;
@@ -30,10 +30,10 @@ pub mod chain;
 mod change;
 mod change_order;
 mod error;
-mod extension;
 pub mod fleet;
 mod follower_ranking;
 mod followers;
+mod format;
 mod links;
 mod moves;
 mod placement;
@@ -44,20 +44,22 @@ mod relay;
 mod ring;
 mod specs;
 mod state;
+mod tables;
 #[doc(hidden)]
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod view;
 
 pub use admission::{Admission, AdmissionChange};
 pub use archive::{ARCHIVE_BLOCK_ID_COUNT, Archival, MAX_TOMBSTONE_COUNT, TombstoneArchive};
-pub use batch::{Batch, BatchError, BatchExtension, BatchTrailer};
+pub use batch::{Batch, BatchError};
 pub use change::{Change, SHARDS_PER_PAGE_SERVER};
 pub use change_order::CatalogEntry;
 pub use error::CatalogError;
-pub use extension::{ExtensionChanges, MapChanges};
 pub use followers::{FollowerChange, FollowerTable, ShardServers};
+pub use format::{FormatError, LegacyTimeline};
 pub use links::TimelineLink;
 pub use moves::PlannedMove;
 pub use placement::TimelineRequest;
@@ -65,5 +67,6 @@ pub use proposal::{Decision, MAX_CHANGES_PER_COMMIT, Proposal};
 pub use relay::RELAY_RING_COUNT;
 pub use specs::*;
 pub use state::{Catalog, CatalogPosition, CatalogScope};
+pub use tables::{MapChanges, TableChanges};
 pub use view::CatalogView;
 pub use walbroker_core::{ConsumerSpec, MAX_POSTGRES_TIMELINE};

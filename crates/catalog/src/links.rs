@@ -11,6 +11,7 @@ use super::{Catalog, CatalogError, ConsumerSpec, TimelineSpec};
 
 /// The log of a timeline equals that of `predecessor` below `switch_lsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct TimelineLink {
     pub predecessor: TimelineId,
     pub switch_lsn: Lsn,
@@ -31,7 +32,7 @@ impl TimelineSpec {
 impl Catalog {
     /// Returns the link of `timeline` to its predecessor, which may be deleted.
     pub fn get_link(&self, timeline: TimelineId) -> Option<TimelineLink> {
-        self.extension.links.get(&timeline).copied()
+        self.tables.links.get(&timeline).copied()
     }
 
     pub(super) fn link_timeline(
@@ -54,19 +55,19 @@ impl Catalog {
                 predecessor,
             });
         }
-        self.extension.links.insert(timeline, link);
+        self.tables.links.insert(timeline, link);
         Ok(())
     }
 
     /// Returns whether `timeline` is deleted from a lineage that has a live timeline. Unlike a
     /// tombstone this is never archived, because recovery would end at an unknown number.
     pub(super) fn is_lineage_gap(&self, timeline: TimelineId) -> bool {
-        self.extension.lineage_gaps.contains_key(&timeline)
+        self.tables.lineage_gaps.contains_key(&timeline)
     }
 
     pub(super) fn update_lineage_gaps(&mut self, deleted: TimelineId) {
         let range = deleted.get_lineage_range();
-        let gaps = &mut self.extension.lineage_gaps;
+        let gaps = &mut self.tables.lineage_gaps;
         if (self.timelines.range(range.clone())).any(|(id, _)| id.has_lineage_of(deleted)) {
             gaps.insert(deleted, ());
         } else {
@@ -81,7 +82,7 @@ impl Catalog {
     }
 
     pub(super) fn require_no_successor(&self, timeline: TimelineId) -> Result<(), CatalogError> {
-        let mut links = (self.extension.links).range(timeline.get_lineage_range());
+        let mut links = (self.tables.links).range(timeline.get_lineage_range());
         match links.find(|(_, link)| link.predecessor == timeline) {
             Some((&successor, _)) if !self.is_deleted(timeline) => {
                 Err(CatalogError::HasSuccessor {
@@ -182,6 +183,6 @@ mod tests {
         catalog
             .apply_changes([Change::DeleteTimeline(second)])
             .unwrap();
-        assert!(catalog.extension.lineage_gaps.is_empty());
+        assert!(catalog.tables.lineage_gaps.is_empty());
     }
 }

@@ -73,10 +73,11 @@ impl Footprint {
     fn add_batch(&mut self, batch: &Batch) {
         self.nodes.extend(batch.nodes.iter().map(|node| node.id));
         self.timelines.extend(iter_timelines(batch));
-        self.has_fleet_change |= !(batch.nodes.is_empty()
-            && batch.shards.is_empty()
-            && batch.trailer.followers.is_none()
-            && batch.extension.changes == Default::default());
+        self.has_fleet_change |= batch.raises_format_level
+            || !(batch.nodes.is_empty()
+                && batch.shards.is_empty()
+                && batch.followers.is_none()
+                && batch.tables == Default::default());
     }
 
     fn overlaps_batch(&self, batch: &Batch) -> bool {
@@ -131,8 +132,8 @@ impl Catalog {
         let decisions = proposals.iter().map(decide).collect();
         group.catalog.version = self.version.next();
         let mut batch = group.catalog.compute_batch(self);
-        batch.extension.request_ids = group.applied_ids;
-        batch.trailer.rejected_request_ids = group.rejected_ids;
+        batch.request_ids = group.applied_ids;
+        batch.rejected_request_ids = group.rejected_ids;
         (batch, decisions)
     }
 
@@ -152,7 +153,7 @@ impl Group<'_> {
         let version = self.catalog.version;
         let later_batches =
             (self.history.iter()).filter(|batch| batch.version > proposal.base_version);
-        let lists_proposal = |batch: &&Batch| batch.extension.request_ids.contains(&proposal.id);
+        let lists_proposal = |batch: &&Batch| batch.request_ids.contains(&proposal.id);
         if let Some(batch) = later_batches.clone().find(lists_proposal) {
             return Decision::Applied(batch.version);
         }
@@ -165,7 +166,7 @@ impl Group<'_> {
         }
         let is_rejected = later_batches
             .clone()
-            .flat_map(|batch| &batch.trailer.rejected_request_ids)
+            .flat_map(|batch| &batch.rejected_request_ids)
             .chain(&self.rejected_ids)
             .any(|&id| id == proposal.id);
         let mut earlier = Footprint::default();

@@ -34,6 +34,7 @@ impl Catalog {
         let content_version = self.get_content_version().max(known.get_content_version());
         next.last_recovery = Some((next.version, content_version));
         next.recovery_version = next.version;
+        next.format_level = self.format_level.max(known.format_level);
         for node in known.iter_nodes() {
             let restored = self.get_node(node.id).unwrap_or(node);
             let is_newer = is_later
@@ -61,11 +62,11 @@ impl Catalog {
             }
         }
         if is_later {
-            next.extension = known.extension.clone();
+            next.tables = known.tables.clone();
             next.followers = known.followers.clone();
         }
-        next.extension.admissions = (self.extension.admissions.clone())
-            .union_with(known.extension.admissions.clone(), Ord::max);
+        next.tables.admissions =
+            (self.tables.admissions.clone()).union_with(known.tables.admissions.clone(), Ord::max);
         next.merge_change_versions(self, known);
         for node in known.iter_nodes() {
             match known.compare_changes(self, |it| &it.node_versions, node.id) {
@@ -78,12 +79,12 @@ impl Catalog {
                 && self.has_forked_change(known, |it| &it.node_versions, node.id)
             {
                 next.nodes[&node.id].state = NodeState::Draining;
-                next.extension.lost_disks.remove(&node.id);
+                next.tables.lost_disks.remove(&node.id);
             }
         }
         for spec in known.iter_timelines() {
             if self.is_deleted(spec.id) {
-                next.extension.consumer_versions.remove(&spec.id);
+                next.tables.consumer_versions.remove(&spec.id);
             } else {
                 next.put_timeline(self.merge_timeline(known, spec, is_later));
             }
@@ -92,10 +93,10 @@ impl Catalog {
             next.put_tombstone(timeline, tenant);
         }
         // After a commit on the restored chain, each history has timelines that the other lacks.
-        let links = (self.extension.links.iter()).chain(&known.extension.links);
+        let links = (self.tables.links.iter()).chain(&known.tables.links);
         for (&timeline, &link) in links {
             if next.get_timeline(timeline).is_some() {
-                next.extension.links.entry(timeline).or_insert(link);
+                next.tables.links.entry(timeline).or_insert(link);
             }
         }
         next.resume_incomplete_removals();
@@ -132,10 +133,10 @@ impl Catalog {
         self.nodes[&node].state = spec.state;
         // An admission ends a declaration, so one on the other chain may have followed it.
         let may_declare = is_source_longer
-            || source.extension.admissions.get(&node) == self.extension.admissions.get(&node);
-        match source.extension.lost_disks.get(&node) {
-            Some(&generation) if may_declare => self.extension.lost_disks.insert(node, generation),
-            _ => self.extension.lost_disks.remove(&node),
+            || source.tables.admissions.get(&node) == self.tables.admissions.get(&node);
+        match source.tables.lost_disks.get(&node) {
+            Some(&generation) if may_declare => self.tables.lost_disks.insert(node, generation),
+            _ => self.tables.lost_disks.remove(&node),
         };
     }
 
@@ -148,7 +149,7 @@ impl Catalog {
             {
                 self.nodes[&id].state = NodeState::Draining;
                 if node.role == NodeRole::LogNode {
-                    self.extension.lost_disks.insert(id, node.generation);
+                    self.tables.lost_disks.insert(id, node.generation);
                 }
             }
         }
@@ -264,7 +265,7 @@ mod tests {
 
     /// Returns `batch` as version 0.4.0 writes it.
     fn remove_change_versions(mut batch: Batch) -> Batch {
-        let changes = &mut batch.extension.changes;
+        let changes = &mut batch.tables;
         changes.consumer_versions.clear();
         changes.node_versions.clear();
         changes.shard_versions.clear();

@@ -10,6 +10,7 @@ use walbroker_core::{
 
 /// A registered node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NodeSpec {
     pub id: NodeId,
     pub role: NodeRole,
@@ -45,6 +46,7 @@ impl fmt::Display for NodeState {
 
 /// What a node declares about itself at each start.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NodeRegistration {
     pub id: NodeId,
     pub role: NodeRole,
@@ -65,6 +67,7 @@ pub struct ShardSpec {
 
 /// A timeline. Only `membership` and an external `consumer` change after creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct TimelineSpec {
     pub id: TimelineId,
     pub tenant: TenantId,

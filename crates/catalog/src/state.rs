@@ -8,9 +8,11 @@ use imbl::ordmap::DiffItem;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{BatchId, CatalogVersion, ClusterId, NodeId, ShardId, TenantId, TimelineId};
+use walbroker_core::{
+    BatchId, CatalogVersion, ClusterId, FormatLevel, NodeId, ShardId, TenantId, TimelineId,
+};
 
-use super::extension::ExtensionState;
+use super::tables::Tables;
 use super::{
     ConsumerSpec, FollowerTable, NodeSpec, NodeState, ShardSpec, TimelineSpec, TombstoneArchive,
 };
@@ -60,16 +62,17 @@ pub struct Catalog {
     pub(super) version: CatalogVersion,
     pub(super) batch_id: Option<BatchId>,
     pub(super) scope: CatalogScope,
-    pub(super) extension: ExtensionState,
+    pub(super) format_level: FormatLevel,
+    pub(super) tables: Tables,
     pub(super) nodes: OrdMap<NodeId, NodeSpec>,
     pub(super) shards: OrdMap<ShardId, ShardSpec>,
     pub(super) followers: Arc<FollowerTable>,
     /// Each with its tenant, which a snapshot of version 0.4.0 lacks.
     pub(super) tombstones: OrdMap<TimelineId, Option<TenantId>>,
-    /// A version, and its [`super::BatchExtension::content_version`].
+    /// A version, and its [`super::Batch::content_version`].
     pub(super) last_recovery: Option<(CatalogVersion, CatalogVersion)>,
     pub(super) recovery_version: CatalogVersion,
-    /// Changes up to this version may be missing from the change versions in `extension`.
+    /// Changes up to this version may be missing from the change versions in `tables`.
     pub(super) unrecorded_version: CatalogVersion,
     pub(super) archive: Option<Arc<TombstoneArchive>>,
     pub(super) timelines: OrdMap<TimelineId, TimelineSpec>,
@@ -127,9 +130,9 @@ impl Catalog {
     }
 
     /// Returns the id of the last batch applied. `None` means that the catalog was built in memory,
-    /// or derives from a cache of version 0.2.0 and may lack the entries of [`ExtensionChanges`].
+    /// or derives from a cache of version 0.2.0 and may lack the entries of [`TableChanges`].
     ///
-    /// [`ExtensionChanges`]: super::ExtensionChanges
+    /// [`TableChanges`]: super::TableChanges
     pub fn get_batch_id(&self) -> Option<BatchId> {
         self.batch_id
     }
@@ -330,6 +333,6 @@ impl Catalog {
             *entry = entry.or(tenant);
         }
         self.remove_timeline(timeline);
-        self.extension.remove_timeline(timeline);
+        self.tables.remove_timeline(timeline);
     }
 }

@@ -1,7 +1,7 @@
 //! Catalog fixtures for the tests of this crate and its dependents.
 
-use walbroker_core::NodeId;
 use walbroker_core::progress::NodeRole;
+use walbroker_core::{FormatLevel, NodeId};
 
 use super::*;
 
@@ -40,8 +40,9 @@ pub fn build_catalog(
     let log_nodes = (0..log_node_count).map(|id| register_log_node(id, id % rack_count));
     let page_servers = (0..page_server_count)
         .map(|index| register_node(PAGE_SERVER.0 + index, NodeRole::PageServer, "rack-0"));
+    let upgrade = catalog.plan_format_upgrade(FormatLevel::LATEST);
     catalog
-        .apply_changes(log_nodes.chain(page_servers))
+        .apply_changes([upgrade].into_iter().chain(log_nodes).chain(page_servers))
         .unwrap();
     let requests: Vec<_> = (1..=timeline_count)
         .map(|id| TimelineRequest::new(id.into()))

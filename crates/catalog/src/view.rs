@@ -106,9 +106,10 @@ impl CatalogView {
         let visible = &mut self.visible;
         (visible.version, visible.batch_id) = (source.version, source.batch_id);
         (visible.nodes, visible.shards) = (source.nodes.clone(), source.shards.clone());
+        visible.format_level = source.format_level;
         visible.followers = source.followers.clone();
-        visible.extension.copy_fleet(&source.extension);
-        let mut changed = source.extension.list_changed_timelines(&previous.extension);
+        visible.tables.copy_fleet(&source.tables);
+        let mut changed = source.tables.list_changed_timelines(&previous.tables);
         match &self.selection {
             Some(selection) if selection.len() <= estimate_changes(source, &previous) => {
                 changed.extend(
@@ -184,9 +185,7 @@ impl CatalogView {
             self.is_visible(source, timeline) || was_visible || self.is_deletion_visible(timeline);
         if is_known {
             self.unsent.insert(timeline);
-            self.visible
-                .extension
-                .copy_timeline(&source.extension, timeline);
+            self.visible.tables.copy_timeline(&source.tables, timeline);
             self.deselect_absent_timeline(timeline);
         }
         is_known

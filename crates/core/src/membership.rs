@@ -6,6 +6,7 @@ use crate::{MembershipVersion, NodeId, ShardId};
 
 /// A replica move in progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Replacement {
     /// One of [`Membership::members`].
     pub leaving: NodeId,
@@ -19,6 +20,7 @@ pub struct Replacement {
 /// second clears it, and either keeps `members` (an abort, always safe) or substitutes the joining
 /// node (safe once that node reports itself verified at the first version).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Membership {
     pub version: MembershipVersion,
     pub members: [NodeId; 3],

@@ -1,4 +1,4 @@
-//! The framing of every structured object: magic, format version, postcard body, checksum.
+//! The framing of every structured object: magic, format version, body, checksum.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,10 +21,17 @@ impl Envelope {
     }
 
     pub(crate) fn append_value(self, value: &impl Serialize, output: &mut Vec<u8>) {
+        self.append_body(output, |output| {
+            *output = postcard::to_extend(value, std::mem::take(output))
+                .expect("stored types are serializable");
+        });
+    }
+
+    /// Frames the bytes that `encode_body` appends.
+    pub(crate) fn append_body(self, output: &mut Vec<u8>, encode_body: impl FnOnce(&mut Vec<u8>)) {
         let start = output.len();
         output.extend([self.magic, self.version.to_le_bytes()].as_flattened());
-        *output = postcard::to_extend(value, std::mem::take(output))
-            .expect("stored types are serializable");
+        encode_body(output);
         output.extend(xxh3_64(&output[start..]).to_le_bytes());
     }
 
@@ -43,6 +50,17 @@ impl Envelope {
         key: &str,
         encoded: &'a [u8],
     ) -> Result<(T, &'a [u8]), StoreError> {
+        let (_, body) = self.verify_body(key, encoded, self.version)?;
+        postcard::take_from_bytes(body).map_err(|error| StoreError::from_corruption(key, error))
+    }
+
+    /// Returns the version and the body of an object of any version from `min_version` to this one.
+    pub(crate) fn verify_body<'a>(
+        self,
+        key: &str,
+        encoded: &'a [u8],
+        min_version: u32,
+    ) -> Result<(u32, &'a [u8]), StoreError> {
         let (content, _) = encoded
             .split_last_chunk()
             .filter(|(content, checksum)| xxh3_64(content) == u64::from_le_bytes(**checksum))
@@ -52,13 +70,13 @@ impl Envelope {
             .and_then(<[u8]>::split_first_chunk)
             .ok_or_else(|| StoreError::from_corruption(key, "wrong magic number"))?;
         let version = u32::from_le_bytes(*version);
-        if version != self.version {
+        if !(min_version..=self.version).contains(&version) {
             return Err(StoreError::UnsupportedVersion {
                 key: key.to_owned(),
                 version,
                 supported: self.version,
             });
         }
-        postcard::take_from_bytes(body).map_err(|error| StoreError::from_corruption(key, error))
+        Ok((version, body))
     }
 }

@@ -58,7 +58,8 @@ pub use blocking::{ENCODED_TIMELINE_BYTES, MAX_INLINE_TIMELINES, run_work};
 pub use catalog::{
     CatalogClient, CatalogCommitters, CatalogFollower, CatalogNodes, CatalogQuery,
     CatalogVersionSource, CommitOutcome, ForwardingError, MAX_CHANGES_PER_COMMIT, decode_batch,
-    encode_batch, initialize_cluster, read_cached_catalog, write_cached_catalog,
+    encode_batch, encode_batch_for_reader, initialize_cluster, read_cached_catalog,
+    write_cached_catalog,
 };
 pub use connections::get_max_request_count;
 pub use detached_files::{DetachedFile, DetachedFiles};

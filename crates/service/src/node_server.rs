@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status};
 use walbroker_catalog::registration::ProbeResult;
 use walbroker_catalog::{Catalog, NodeRegistration, NodeSpec, NodeState};
-use walbroker_core::NodeId;
+use walbroker_core::{FormatLevel, NodeId};
 use walbroker_proto::v1::node_client::NodeClient;
 use walbroker_proto::v1::{
     IdentifyPeerRequest, IdentifyProcessRequest, IdentifyProcessResponse, node_server,
@@ -56,6 +56,7 @@ impl NodeServer {
                 process: rand::random(),
                 is_stalled: false,
                 is_starting: None,
+                max_format_level: FormatLevel::LATEST.0,
             },
             is_stalled: Arc::default(),
             has_routes: Arc::default(),

@@ -221,7 +221,7 @@ impl Committer {
         let expected_ids = history
             .iter()
             .skip(1)
-            .map(|batch| batch.extension.predecessor)
+            .map(|batch| batch.predecessor)
             .chain([head.get_batch_id()]);
         let mut pairs = history.iter().zip(expected_ids);
         if let Some((batch, _)) = pairs.find(|(batch, id)| id.is_some() && batch.id != *id) {
@@ -234,7 +234,7 @@ impl Committer {
             .plan_group(&proposals, &history);
         self.archival
             .take_if(|archival| archival.archive.sequence < head.get_next_archive_sequence());
-        batch.extension.archival = self
+        batch.archival = self
             .archival
             .clone()
             .filter(|archival| archival.archive.sequence == head.get_next_archive_sequence());

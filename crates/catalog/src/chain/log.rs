@@ -194,7 +194,7 @@ impl ChainLog {
         stored: StoredBatch,
     ) -> Result<(), BatchError> {
         let (version, id) = (stored.batch.version, stored.batch.id);
-        if let Some(predecessor) = stored.batch.extension.predecessor {
+        if let Some(predecessor) = stored.batch.predecessor {
             self.verify_batch(stored.batch.base_version, predecessor);
         }
         if version == self.head.get_version().next() {

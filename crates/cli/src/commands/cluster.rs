@@ -30,6 +30,8 @@ pub(crate) enum Command {
     },
     /// Start or resume a cluster on this machine, and keep it running until Ctrl-C
     Up(UpArguments),
+    /// Switch to this release's stored formats, once every node runs it. Older releases then refuse the cluster
+    Upgrade(super::cluster_upgrade::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -165,6 +167,7 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
             })
         }
         Command::Up(arguments) => run_local_cluster(arguments).await,
+        Command::Upgrade(arguments) => super::cluster_upgrade::run_command(arguments).await,
     }
 }
 

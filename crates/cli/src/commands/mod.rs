@@ -6,6 +6,7 @@ mod certs;
 #[cfg(feature = "harness")]
 mod check;
 mod cluster;
+mod cluster_upgrade;
 #[cfg(feature = "harness")]
 mod demo;
 mod fleet;
@@ -35,7 +36,7 @@ pub(crate) enum Command {
     /// Run a small cluster under load, kill a log node and the broker, and check the promises
     #[cfg(feature = "harness")]
     Demo(crate::output::OutputArguments),
-    /// Initialize a cluster, or run one on this machine
+    /// Initialize or upgrade a cluster, or run one on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Show the fleet's nodes and their health

@@ -14,7 +14,7 @@ use tonic::transport::Channel;
 use tonic::{Code, Status};
 use walbroker_catalog::{Batch, Change, NodeSpec, Proposal};
 use walbroker_core::links::{HedgePolicy, HedgeSettings};
-use walbroker_core::{CatalogVersion, ClusterId};
+use walbroker_core::{CatalogVersion, ClusterId, FormatLevel};
 use walbroker_proto::catalog::MAX_BULK_BYTES;
 use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
 use walbroker_proto::v1::{ChangeCatalogRequest, ChangeCatalogResponse, ProposeChangeRequest};
@@ -210,6 +210,7 @@ impl NodeCaller {
         let request = ProposeChangeRequest {
             change: Some(ChangeCatalogRequest::new(cluster, proposal)),
             store: store.to_owned(),
+            max_format_level: FormatLevel::LATEST.0,
         };
         let start_call = |channel| {
             let mut client =

@@ -16,7 +16,7 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, Streaming};
 use walbroker_catalog::{Catalog, Proposal};
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{Backoff, CatalogVersion};
+use walbroker_core::{Backoff, CatalogVersion, FormatLevel};
 use walbroker_proto::Transport;
 use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_WATCHED_TIMELINES};
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
@@ -409,6 +409,7 @@ impl Watcher {
             min_version: query.min_version.0,
             needs_latest: query.needs_latest,
             use_stored_format: true,
+            max_format_level: FormatLevel::LATEST.0,
             accepts_batch_prefixes: true,
             accepts_outdated_listing: query.accepts_outdated_listing,
             accepts_unverified_listing: query.accepts_unverified_listing,

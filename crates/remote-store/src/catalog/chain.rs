@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutOptions;
 use walbroker_catalog::chain::{BatchRead, CommitInputs, ReadEnd, StoredBatch};
 use walbroker_catalog::{Batch, BatchError, Catalog, CatalogPosition, CatalogScope, NodeSpec};
-use walbroker_core::{CatalogVersion, ClusterId, Generation, NodeId, TimelineId};
+use walbroker_core::{CatalogVersion, ClusterId, FormatLevel, Generation, NodeId, TimelineId};
 
 use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};
 use crate::absence::ABSENCE_DELAYS;
@@ -48,6 +48,8 @@ pub async fn initialize_cluster(store: &RemoteStore) -> Result<ClusterId, StoreE
             return Ok(batch.cluster);
         }
         let batch = Batch {
+            format_level: FormatLevel::LATEST,
+            raises_format_level: true,
             cluster: rand::random::<u128>().into(),
             version,
             id: Some(rand::random::<u128>().into()),

@@ -344,6 +344,12 @@ impl CatalogClient {
 
     /// Returns once this client's catalog reflects the outcome.
     async fn submit_proposal(&self, proposal: Proposal) -> Result<CommitOutcome, StoreError> {
+        // A node of an older release would refuse the change without naming the remedy.
+        let levels = proposal.changes.iter().map(Change::get_min_format_level);
+        let level = levels.max().unwrap_or_default();
+        if level > self.get_catalog().get_format_level() {
+            self.refresh_catalog().await?.require_format_level(level)?;
+        }
         match &self.source {
             Source::Store(follower) => {
                 // A process with a wrong store must not change the catalog through another node.

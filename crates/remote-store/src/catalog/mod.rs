@@ -22,7 +22,7 @@ pub(crate) use cache::replace_file;
 pub use chain::initialize_cluster;
 pub use client::CatalogClient;
 pub use follower::CatalogFollower;
-pub use format::{decode_batch, encode_batch};
+pub use format::{decode_batch, encode_batch, encode_batch_for_reader};
 pub use recovery::{read_cached_catalog, write_cached_catalog};
 pub use remote::{
     CatalogCommitters, CatalogNodes, CatalogQuery, CatalogVersionSource, ForwardingError,

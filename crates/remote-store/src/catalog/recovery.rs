@@ -82,7 +82,7 @@ impl RemoteStore {
         loop {
             let mut batch = if is_merged {
                 let mut padding = catalog.plan_batch([])?;
-                padding.extension.content_version = Some(catalog.get_content_version());
+                padding.content_version = Some(catalog.get_content_version());
                 padding
             } else {
                 // A concurrent run may have added the other candidate since the last attempt.
@@ -116,7 +116,7 @@ impl RemoteStore {
             let successor = self
                 .read_batch(format_batch_key(batch.version.next()))
                 .await?;
-            let id = successor.and_then(|successor| successor.extension.predecessor);
+            let id = successor.and_then(|successor| successor.predecessor);
             batch.id = Some(id.unwrap_or_else(|| rand::random::<u128>().into()));
             let batches = if self
                 .append_batch(batch.version, encode_batch(&batch))
@@ -165,7 +165,7 @@ mod tests {
             .await
             .unwrap();
         let mut snapshot = client.get_catalog().to_snapshot();
-        snapshot.extension.changes.node_versions.clear();
+        snapshot.tables.node_versions.clear();
         snapshot.unrecorded_version = None;
         let (key, data) = (
             format_snapshot_key(snapshot.version),

@@ -37,7 +37,7 @@ impl CatalogFollower {
         let batches = self.store.read_batches_after(head.get_version()).await?;
         let content_version = batches
             .iter()
-            .filter_map(|batch| batch.extension.content_version)
+            .filter_map(|batch| batch.content_version)
             .max();
         if content_version < Some(head.get_content_version()) {
             return Ok(None);

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use tonic::Status;
 use walbroker_catalog::Proposal;
+use walbroker_core::FormatLevel;
 use walbroker_proto::v1::{ChangeCatalogRequest, ChangeCatalogResponse};
-use walbroker_remote_store::{CatalogFollower, CommitOutcome, StoreError, encode_batch};
+use walbroker_remote_store::{CatalogFollower, CommitOutcome, StoreError, encode_batch_for_reader};
 
 use super::{CatalogService, ResponseStream};
 
@@ -17,10 +18,10 @@ pub(super) const MAX_PROPOSAL_COUNT: usize = 16_384;
 pub(super) enum ChangeRoute {
     /// To the fleet's committer, with the created timelines in the response.
     Public,
-    /// To the fleet's committer, with the batch in the response.
-    Forwarded,
-    /// To the store, with the batch in the response.
-    Local,
+    /// To the fleet's committer, with the batch in the response, at no higher level than this.
+    Forwarded(FormatLevel),
+    /// Like `Forwarded`, but to the store, for a caller that follows the chain itself.
+    Local(FormatLevel),
 }
 
 impl CatalogService {
@@ -30,10 +31,18 @@ impl CatalogService {
         route: ChangeRoute,
     ) -> Result<ResponseStream<ChangeCatalogResponse>, Status> {
         self.check_origin(&request.cluster, "")?;
-        if route == ChangeRoute::Local && !self.follower.get_health().accepts_proposals {
-            return Err(Status::unavailable(
-                "its requests to the object store fail or stall",
-            ));
+        if let ChangeRoute::Local(max_level) = route {
+            let level = self.follower.get_head().get_format_level();
+            if level > max_level {
+                return Err(Status::failed_precondition(format!(
+                    "the catalog has format level {level}, but the caller reads at most level {max_level}: upgrade the caller"
+                )));
+            }
+            if !self.follower.get_health().accepts_proposals {
+                return Err(Status::unavailable(
+                    "its requests to the object store fail or stall",
+                ));
+            }
         }
         let permit = (self.proposal_permits.clone().try_acquire_owned()).map_err(|_| {
             Status::resource_exhausted(format!("{MAX_PROPOSAL_COUNT} changes are waiting"))
@@ -57,7 +66,7 @@ async fn commit_proposal(
     proposal: &Arc<Proposal>,
     route: ChangeRoute,
 ) -> Result<CommitOutcome, StoreError> {
-    if route != ChangeRoute::Local {
+    if !matches!(route, ChangeRoute::Local(_)) {
         return follower.submit_proposal(proposal.clone()).await;
     }
     // The fleet's committer does not back off: its competitors do, and then send it their changes.
@@ -78,13 +87,16 @@ fn create_response(
         has_conflict: matches!(outcome, CommitOutcome::Conflict(_)),
         ..ChangeCatalogResponse::default()
     };
-    match outcome {
-        CommitOutcome::Applied(batch) if route == ChangeRoute::Public => {
-            let specs = proposal.find_created_timelines(batch);
-            response.timelines = specs.iter().map(Into::into).collect();
+    if let CommitOutcome::Applied(batch) = outcome {
+        match route {
+            ChangeRoute::Public => {
+                let specs = proposal.find_created_timelines(batch);
+                response.timelines = specs.iter().map(Into::into).collect();
+            }
+            ChangeRoute::Forwarded(max_level) | ChangeRoute::Local(max_level) => {
+                response.batch = encode_batch_for_reader(batch, max_level);
+            }
         }
-        CommitOutcome::Applied(batch) => response.batch = encode_batch(batch),
-        CommitOutcome::Unchanged(_) | CommitOutcome::Conflict(_) => {}
     }
     response
 }

@@ -5,15 +5,15 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use walbroker_catalog::CatalogView;
-use walbroker_core::CatalogVersion;
+use walbroker_core::{CatalogVersion, FormatLevel};
 use walbroker_proto::v1::CatalogUpdate;
-use walbroker_remote_store::{MAX_INLINE_TIMELINES, encode_batch, run_work};
+use walbroker_remote_store::{MAX_INLINE_TIMELINES, encode_batch_for_reader, run_work};
 
 #[derive(Default)]
 pub(super) struct UpdateEncoder {
     /// The last listing of every timeline, while any watch is sending it. Each large update is
     /// encoded under this lock, because that takes a core and several times the encoded size.
-    snapshot: Mutex<(CatalogVersion, Weak<Bytes>)>,
+    snapshot: Mutex<((CatalogVersion, FormatLevel), Weak<Bytes>)>,
 }
 
 struct SharedBytes(Arc<Bytes>);
@@ -32,6 +32,7 @@ pub(super) struct UpdateRequest {
     pub(super) work_size: usize,
     pub(super) is_required: bool,
     pub(super) use_stored_format: bool,
+    pub(super) max_format_level: FormatLevel,
 }
 
 impl UpdateEncoder {
@@ -46,8 +47,9 @@ impl UpdateEncoder {
         }
         let mut snapshot = self.snapshot.lock().await;
         let is_shareable = request.use_stored_format && view.is_snapshot_due();
+        let key = (request.version, request.max_format_level);
         if is_shareable
-            && snapshot.0 == request.version
+            && snapshot.0 == key
             && let Some(encoded) = snapshot.1.upgrade()
         {
             view.skip_snapshot();
@@ -57,7 +59,7 @@ impl UpdateEncoder {
         match run_work(request.work_size, work).await {
             (Some(update), view) if is_shareable => {
                 let encoded = Arc::new(update.batch);
-                *snapshot = (request.version, Arc::downgrade(&encoded));
+                *snapshot = (key, Arc::downgrade(&encoded));
                 (Some(create_shared_update(encoded)), view)
             }
             result => result,
@@ -76,7 +78,7 @@ fn take_entries(view: &mut CatalogView, request: UpdateRequest) -> Option<Catalo
     let batch = view.take_batch(request.is_required)?;
     Some(match request.use_stored_format {
         true => CatalogUpdate {
-            batch: encode_batch(&batch),
+            batch: encode_batch_for_reader(&batch, request.max_format_level),
             ..CatalogUpdate::default()
         },
         false => (&batch).into(),

@@ -16,7 +16,7 @@ use walbroker_client::internal::{
     ChainLink, connect_catalog_relay, identify_store, receive_update,
 };
 use walbroker_core::flow::{Account, Reservation};
-use walbroker_core::{NodeId, TenantId};
+use walbroker_core::{FormatLevel, NodeId, TenantId};
 use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_REQUEST_BYTES, RequestFilter};
 use walbroker_proto::v1::catalog_relay_server::{CatalogRelay, CatalogRelayServer};
 use walbroker_proto::v1::catalog_server::{Catalog, CatalogServer};
@@ -186,12 +186,17 @@ impl CatalogRelay for CatalogService {
         &self,
         request: Request<ProposeChangeRequest>,
     ) -> Result<Response<Self::ProposeChangeStream>, Status> {
-        let ProposeChangeRequest { change, store } = request.into_inner();
+        let ProposeChangeRequest {
+            change,
+            store,
+            max_format_level,
+        } = request.into_inner();
+        let max_level = FormatLevel::from_message(max_format_level);
         self.check_origin("", &store)?;
         let route = if store.is_empty() {
-            ChangeRoute::Forwarded
+            ChangeRoute::Forwarded(max_level)
         } else {
-            ChangeRoute::Local
+            ChangeRoute::Local(max_level)
         };
         self.start_change(change.unwrap_or_default(), route)
             .map(Response::new)

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tonic::{Status, Streaming};
 use walbroker_catalog::{Catalog, CatalogView};
 use walbroker_core::flow::Reservation;
-use walbroker_core::{CatalogVersion, TimelineId};
+use walbroker_core::{CatalogVersion, FormatLevel, TimelineId};
 use walbroker_proto::Identity;
 use walbroker_proto::catalog::{MAX_WATCHED_TIMELINES, grow_reservation, parse_id};
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
@@ -96,6 +96,7 @@ impl CatalogService {
             head,
             unverified_catalog: None,
             use_stored_format: None,
+            max_format_level: FormatLevel::default(),
             accepts_batch_prefixes: false,
             unsent_update: None,
             received: Progress::default(),
@@ -143,6 +144,7 @@ struct Watch {
     view: Option<CatalogView>,
     /// `None` until the first request.
     use_stored_format: Option<bool>,
+    max_format_level: FormatLevel,
     accepts_batch_prefixes: bool,
     /// An update without the prefix of its batch that has been sent.
     unsent_update: Option<CatalogUpdate>,
@@ -275,6 +277,7 @@ impl Watch {
         )?;
         if self.use_stored_format.is_none() {
             self.use_stored_format = Some(request.use_stored_format);
+            self.max_format_level = FormatLevel::from_message(request.max_format_level);
             self.accepts_batch_prefixes = request.accepts_batch_prefixes;
             // The first update replaces the client's catalog, which must not go back.
             let min_version = CatalogVersion(request.min_version);
@@ -389,6 +392,7 @@ impl Watch {
             work_size: work_size.max(unsent_count),
             is_required: std::mem::take(&mut self.is_update_due),
             use_stored_format: self.use_stored_format == Some(true),
+            max_format_level: self.max_format_level,
         };
         let view = self.take_view(request.work_size).await;
         let (changes, view) = self.encoder.encode_update(view, request).await;

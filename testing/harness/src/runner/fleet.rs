@@ -6,13 +6,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::time::sleep;
 use walbroker_client::ClientSettings;
 use walbroker_core::NodeId;
 use walbroker_local_cluster::{
     ClusterSettings, FIRST_PAGE_SERVER_ID, LocalCluster, LocalNode, NodeName, ResourceUsage,
-    UnplannedExit, compute_shared_cache_bytes,
+    UnplannedExit, compute_shared_cache_bytes, set_store_credentials,
 };
 use walbroker_proto::Identity;
 use walbroker_remote_store::StoreSettings;
@@ -28,6 +28,33 @@ use crate::store_service::StoreServiceSettings;
 pub const EVIDENCE_DIRECTORY: &str = "events";
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Creates the catalog at the format level of `binary`, which may be an older release.
+async fn initialize_store(binary: &Path, store: &StoreSettings) -> Result<()> {
+    let mut command = std::process::Command::new(binary);
+    command.args(["cluster", "init"]);
+    command.args(
+        store
+            .store
+            .iter()
+            .map(|location| format!("--store={location}")),
+    );
+    command.args(
+        store
+            .store_endpoint
+            .iter()
+            .map(|url| format!("--store-endpoint={url}")),
+    );
+    set_store_credentials(&mut command, store);
+    let output = tokio::process::Command::from(command).output().await?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "{} has failed: {message}",
+        binary.display()
+    );
+    Ok(())
+}
 
 /// A local cluster with its object store.
 pub(super) struct LocalFleet {
@@ -69,6 +96,9 @@ impl LocalFleet {
                 ..StoreSettings::default()
             },
         };
+        if let Some(binary) = &node_binary {
+            initialize_store(binary, &get_store_settings("client")).await?;
+        }
         let mut cluster = LocalCluster::create(ClusterSettings {
             log_node_count: fleet.log_nodes,
             page_server_count: fleet.page_servers,

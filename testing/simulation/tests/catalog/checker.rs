@@ -142,7 +142,7 @@ impl World {
         let (path, is_rejected) = match &result {
             Ok(Some(CommitOutcome::Applied(batch))) => {
                 assert!(
-                    self.is_stored(batch) && batch.extension.request_ids.contains(&proposal.id),
+                    self.is_stored(batch) && batch.request_ids.contains(&proposal.id),
                     "an acknowledged proposal is not in the store: {proposal:?}"
                 );
                 ("applied", false)
@@ -177,11 +177,11 @@ impl World {
         for (stored, version) in self.stores[ORIGINAL_STORE].values().zip(1..) {
             let batch = &stored.batch;
             assert!(
-                batch.version.0 == version && batch.extension.predecessor == last_id,
+                batch.version.0 == version && batch.predecessor == last_id,
                 "the stored chain is broken at version {version}"
             );
             last_id = batch.id;
-            for id in &batch.extension.request_ids {
+            for id in &batch.request_ids {
                 assert!(applied_ids.insert(id), "a proposal was applied twice: {id}");
                 assert!(
                     !self.checker.rejected_ids.contains(id),

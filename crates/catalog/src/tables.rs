@@ -1,0 +1,142 @@
+//! The catalog's sparse maps, for values that few nodes, shards or timelines have.
+//!
+//! Every scope holds all of them, because the batch that brings a timeline into a node's scope does
+//! not repeat the timeline's entries.
+
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId, TimelineId, define_message};
+
+use super::{Admission, Catalog, TimelineLink};
+
+/// The new value of each changed key, or `None` for a removed key.
+pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
+
+macro_rules! define_tables {
+    ($($(#[$attribute:meta])* $name:ident: $key:ty => $value:ty = $tag:literal,)*) => {
+        /// The maps at one version.
+        #[derive(Clone, Debug, Default)]
+        pub(super) struct Tables {
+            $(pub(super) $name: OrdMap<$key, $value>,)*
+        }
+
+        /// The difference between two versions of the catalog's sparse maps.
+        #[derive(Clone, Debug, Default, PartialEq, Eq)]
+        pub struct TableChanges {
+            $($(#[$attribute])* pub $name: MapChanges<$key, $value>,)*
+        }
+
+        define_message!(TableChanges { $($name = $tag),* });
+
+        impl Tables {
+            pub(super) fn compute_changes(&self, previous: &Self) -> TableChanges {
+                TableChanges {
+                    $($name: compute_map_changes(&previous.$name, &self.$name),)*
+                }
+            }
+
+            pub(super) fn apply_changes(&mut self, changes: &TableChanges) {
+                $(apply_map_changes(&mut self.$name, &changes.$name);)*
+            }
+        }
+    };
+}
+
+// Each line has a map's name, key, value and tag. docs/storage-formats.md says how to add one.
+define_tables! {
+    links: TimelineId => TimelineLink = 1,
+    /// The deleted timelines of each lineage that has a live one.
+    lineage_gaps: TimelineId => () = 2,
+    admissions: NodeId => Admission = 3,
+    lost_disks: NodeId => Generation = 4,
+    /// The version of the last change of a timeline's consumer, if it has had one.
+    consumer_versions: TimelineId => CatalogVersion = 5,
+    /// Likewise for a node's state, and the declaration of its disk's loss.
+    node_versions: NodeId => CatalogVersion = 6,
+    /// Likewise for a shard's owner.
+    shard_versions: ShardId => CatalogVersion = 7,
+}
+
+impl Catalog {
+    /// Returns the timelines whose consumer has changed after `version`, even if it has changed back.
+    /// It omits the changes that `previous` has.
+    pub fn list_consumer_changes(
+        &self,
+        previous: &Self,
+        version: CatalogVersion,
+    ) -> Vec<TimelineId> {
+        compute_map_changes(
+            &previous.tables.consumer_versions,
+            &self.tables.consumer_versions,
+        )
+        .into_iter()
+        .filter_map(|(timeline, change_version)| {
+            (change_version > Some(version)).then_some(timeline)
+        })
+        .collect()
+    }
+
+    /// Returns the version of the last consumer change of `timeline`.
+    pub fn get_consumer_version(&self, timeline: TimelineId) -> Option<CatalogVersion> {
+        self.tables.consumer_versions.get(&timeline).copied()
+    }
+}
+
+impl Tables {
+    /// Removes the entries of a deleted timeline.
+    pub(super) fn remove_timeline(&mut self, timeline: TimelineId) {
+        self.links.remove(&timeline);
+        self.consumer_versions.remove(&timeline);
+    }
+
+    /// Copies the maps that any tenant may see.
+    pub(super) fn copy_fleet(&mut self, source: &Self) {
+        *self = Self {
+            links: std::mem::take(&mut self.links),
+            // A view shows them as tombstones.
+            lineage_gaps: OrdMap::new(),
+            admissions: source.admissions.clone(),
+            lost_disks: source.lost_disks.clone(),
+            consumer_versions: OrdMap::new(),
+            node_versions: OrdMap::new(),
+            shard_versions: OrdMap::new(),
+        };
+    }
+
+    /// Copies the entries of one timeline.
+    pub(super) fn copy_timeline(&mut self, source: &Self, timeline: TimelineId) {
+        let link = source.links.get(&timeline).copied();
+        apply_map_changes(&mut self.links, &vec![(timeline, link)]);
+    }
+
+    /// Returns the timelines whose entries differ from `previous`.
+    pub(super) fn list_changed_timelines(&self, previous: &Self) -> Vec<TimelineId> {
+        let changes = compute_map_changes(&previous.links, &self.links);
+        changes.into_iter().map(|(timeline, _)| timeline).collect()
+    }
+}
+
+fn compute_map_changes<K: Ord + Clone, V: Clone + PartialEq>(
+    previous: &OrdMap<K, V>,
+    current: &OrdMap<K, V>,
+) -> MapChanges<K, V> {
+    previous
+        .diff(current)
+        .map(|item| match item {
+            DiffItem::Add(key, value)
+            | DiffItem::Update {
+                new: (key, value), ..
+            } => (key.clone(), Some(value.clone())),
+            DiffItem::Remove(key, _) => (key.clone(), None),
+        })
+        .collect()
+}
+
+fn apply_map_changes<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, changes: &MapChanges<K, V>) {
+    for (key, value) in changes {
+        match value {
+            Some(value) => map.insert(key.clone(), value.clone()),
+            None => map.remove(key),
+        };
+    }
+}
