@@ -5,6 +5,7 @@ mod failures;
 mod reads;
 mod service;
 mod settings;
+mod subscriptions;
 mod timelines;
 
 use std::time::Duration;

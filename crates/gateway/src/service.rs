@@ -9,7 +9,7 @@ use walbroker_proto::v1::gateway_server::{Gateway, GatewayServer};
 use walbroker_proto::v1::{
     AppendBatch, AppendRequest, AppendResponse, AppendResults, CreateTimelineRequest,
     DescribeTimelineRequest, OpenTimelineRequest, OpenTimelineResponse, ReadRequest, ReadResponse,
-    TimelineDescription,
+    SubscribeRequest, SubscribeResponse, TimelineDescription,
 };
 use walbroker_proto::{Routes, Transport, create_stream_response};
 use walbroker_service::ServiceContext;
@@ -74,6 +74,7 @@ impl Service {
 impl Gateway for Service {
     type AppendSessionStream = ResponseStream<AppendResults>;
     type ReadStream = ResponseStream<ReadResponse>;
+    type SubscribeStream = ResponseStream<SubscribeResponse>;
 
     async fn create_timeline(
         &self,
@@ -126,5 +127,14 @@ impl Gateway for Service {
         let caller = self.admit_call(&request, Access::Read)?;
         let chunks = self.start_read(caller, request.into_inner()).await?;
         Ok(create_stream_response(chunks))
+    }
+
+    async fn subscribe(
+        &self,
+        request: Request<SubscribeRequest>,
+    ) -> Result<Response<Self::SubscribeStream>, Status> {
+        let caller = self.admit_call(&request, Access::Read)?;
+        let responses = self.start_subscription(caller, request.into_inner());
+        Ok(create_stream_response(responses.await?))
     }
 }

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use walbroker_client_core::subscriber::{Cursor, Step};
-use walbroker_core::protocol::MAX_CHUNK_BYTES;
 use walbroker_core::{Lsn, TimelineId};
 
 use self::task::FeedHandle;
@@ -45,8 +44,7 @@ pub struct Subscription {
 pub enum SubscriptionItem {
     /// At most 1 MiB, and not empty.
     Data(Bytes),
-    /// These committed bytes are not in memory. The caller reads any prefix of them, and passes its
-    /// length to [`Subscription::skip_bytes`].
+    /// These committed bytes are not in memory. The caller reads any prefix of them.
     Gap(Range<Lsn>),
     /// The timeline is sealed at this LSN, and no byte is left.
     Sealed(Lsn),
@@ -114,8 +112,11 @@ impl Subscription {
                 self.read = None;
                 result?;
             }
-            match self.next_item().await? {
-                SubscriptionItem::Data(data) => return Ok(Some(data)),
+            match self.peek_item().await? {
+                SubscriptionItem::Data(data) => {
+                    self.cursor.advance_position(data.len());
+                    return Ok(Some(data));
+                }
                 SubscriptionItem::Gap(range) => {
                     self.read = Some(self.reader.stream_range(self.timeline, range));
                 }
@@ -124,19 +125,15 @@ impl Subscription {
         }
     }
 
-    /// Like [`Self::next_chunk`], for a caller that schedules the reads itself. Cancel-safe.
-    pub async fn next_item(&mut self) -> Result<SubscriptionItem, ClientError> {
-        self.read = None;
+    /// Like [`Self::next_chunk`], for a caller that schedules the reads itself. Only
+    /// [`Self::skip_bytes`] advances the position. Cancel-safe.
+    pub async fn peek_item(&mut self) -> Result<SubscriptionItem, ClientError> {
         loop {
             let step = self
                 .cursor
                 .select_step(&self.feed.receiver.borrow_and_update());
             match step {
-                Step::Deliver(data) => {
-                    debug_assert!(data.len() <= MAX_CHUNK_BYTES);
-                    self.cursor.advance_position(data.len());
-                    return Ok(SubscriptionItem::Data(data));
-                }
+                Step::Deliver(data) => return Ok(SubscriptionItem::Data(data)),
                 Step::Read(range) => return Ok(SubscriptionItem::Gap(range)),
                 Step::End(lsn) => return Ok(SubscriptionItem::Sealed(lsn)),
                 Step::Fail(error) => return Err(error),

@@ -1,5 +1,6 @@
 //! Tests of gateways, on clusters with mutual TLS.
 
+mod subscriptions;
 mod timelines;
 
 use tonic::transport::Channel;

@@ -91,7 +91,7 @@ async fn stalled_subscriber_holds_back_neither_trimming_nor_other_subscribers() 
         .await;
     }
 
-    let item = stalled.next_item().await.unwrap();
+    let item = stalled.peek_item().await.unwrap();
     assert!(matches!(item, SubscriptionItem::Gap(range) if range.start == Lsn(0)));
     let mut received = Vec::new();
     while let Some(chunk) = stalled.next_chunk().await.unwrap() {
