@@ -102,8 +102,8 @@ mod tests {
             history: TermHistory::default().start_term(Term(1), Lsn(0)),
             promise: Default::default(),
             writer_promise: Default::default(),
-            opened_term: None,
             catalog_version: None,
+            opened_term: Default::default(),
             witnessed_lsn: Lsn(commit_lsn),
             stream_epoch: Default::default(),
             external_consumer: None,
@@ -112,7 +112,6 @@ mod tests {
             grant_remaining_millis: None,
             exclusion: None,
             takeover: None,
-            signed_vote: Default::default(),
             alarm: None,
         };
         let generations = Arc::new([1, 2, 3].map(|node| (NodeId(node), Generation(1))).into());

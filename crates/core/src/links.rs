@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::hedging::{HedgePolicy, HedgeSettings};
 use crate::prefetch::prefetch_spare_capacity;
-use crate::protocol::{Forward, Request, RequestBody, Response, SessionRole};
+use crate::protocol::{Request, RequestBody, Response, SessionRole};
 use crate::timeouts::{CLIENT_HEARTBEAT_INTERVAL, CLIENT_SESSION_TIMEOUT};
 use crate::{NodeId, TimelineId};
 
@@ -131,15 +131,6 @@ impl Links {
         link.requests.push(Request { timeline, body });
         prefetch_spare_capacity(&link.requests);
         true
-    }
-
-    /// Passes a replica's message on to its peer, if that link is open.
-    pub fn forward_message(&mut self, timeline: TimelineId, forward: Forward) {
-        self.send_request(
-            forward.peer,
-            timeline,
-            RequestBody::Forwarded(forward.message),
-        );
     }
 
     /// Returns the next command for the transport.

@@ -51,8 +51,6 @@ pub const CACHE_DURATION: Duration = millis(2000);
 
 /// The default limit on a writer's delay before it repeats a refused request.
 pub const MAX_WRITER_RETRY_DELAY: Duration = millis(640);
-/// How long a replica asks its peers to confirm an election.
-pub const CONFIRMATION_TIMEOUT: Duration = millis(1000);
 /// By default, a writer stands again if the log that it adopted is not committed in this time.
 pub const ADOPTION_TIMEOUT: Duration = millis(2000);
 /// A replica abandons its own election after this long.
@@ -128,7 +126,6 @@ assert_relations! {
     DEFAULT_DISK_STALL_TIMEOUT + MAX_TICK_GAP <= CACHE_DURATION:
         "a stream that leaves a stalled node resumes from another node's memory";
     MAX_WRITER_RETRY_DELAY <= DEFAULT_TAIL_RECOVERY_TIMEOUT: "a refused writer counts as active";
-    CONFIRMATION_TIMEOUT * 2 <= ADOPTION_TIMEOUT: "a writer outlasts a repeated confirmation";
     ADOPTION_TIMEOUT <= RECOVERY_ELECTION_TIMEOUT: "a replica's election outlasts its adoption";
     PEER_SILENCE_TIMEOUT + PEER_STATUS_INTERVAL <= EXCLUSION_TIMEOUT:
         "every peer reports a silence before the exclusion";

@@ -34,7 +34,7 @@ define_causes! {
     "no quorum until an unverified replica has reconciled, so appends cannot commit",
     "Start the log nodes that are down: an unverified replica waits for its peers. If a peer's disk is lost, run `walbroker node remove --declare-disk-lost` on that peer.";
     SegmentMismatch, "segment_mismatch", Critical,
-    "alarm: a stored segment or a peer differs from the committed log, so trimming is stopped",
+    "alarm: a stored segment differs from the committed log, so trimming is stopped",
     "The replicas with the alarm keep their bytes. If one is unverified and names no segment, start its peers, and run `walbroker timeline repair`. Otherwise find what wrote the named segment, or else the one at the uploaded LSN. See 'Alarms' in docs/operations.md.";
     LogLost, "log_lost", Critical,
     "alarm: every replica ends below a committed LSN, so the timeline is stopped",

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::progress::{NodeLoad, Progress};
-use walbroker_core::protocol::{Alarm, RangeChecksum};
+use walbroker_core::protocol::Alarm;
 use walbroker_core::storage::{TailId, TailListing};
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{
@@ -81,9 +81,6 @@ pub enum Action {
         segment: SegmentIndex,
         /// If the store fails, it suffices that other log nodes find the digest in theirs.
         may_delegate: bool,
-        /// The bytes may be a faulty writer's second content. Upload them only if a member has
-        /// verified an object with their digest.
-        is_withheld: bool,
     },
     /// Copy these segments durably out of the log. Until each has been compared as for
     /// `CompareSegment`, count the copy in [`DiskUsage`] and ignore `DeleteTail` for its objects.
@@ -144,8 +141,6 @@ pub enum UploadOutcome {
     /// The object has the committed content, and another node has found it.
     Stored,
     Mismatch,
-    /// Withheld bytes differ from an object whose digest a member has verified.
-    Superseded,
     Failed,
 }
 
@@ -176,8 +171,6 @@ pub enum Completion {
         is_stored: bool,
         /// The indexes of the plans for which the object holds only zeros.
         unreadable_indexes: Vec<usize>,
-        /// [`RangeChecksum::from_bytes`] of each plan's bytes, if they were read.
-        checksums: Vec<RangeChecksum>,
     },
     ChangeAdmission,
     /// `None` if the listing failed.

@@ -19,8 +19,6 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A peer's first answers can predate the commit of the missing bytes.
 const ALARM_ANSWER_COUNT: u8 = 3;
-/// A replacement needs two answers of the peer that has committed the bytes, among up to three peers.
-const MAX_POSTPONEMENT_COUNT: u8 = 7;
 
 /// The queue in which a fetch waits for the node's budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,15 +65,11 @@ pub(super) struct CatchUp {
     /// For each peer, the consecutive answers without a better log since the target last changed.
     short_answer_counts: [u8; Membership::MAX_NODE_COUNT],
     recovery_deadline: Option<Instant>,
-    /// The first uncompared byte, and how many answers have postponed the verification for it.
-    postponement: (Lsn, u8),
     /// The latest expiry of the grants of the peers that have answered a joining replica. `None` if
     /// one is unknown, or if this replica may have granted at its membership version.
     peer_grant_expiry: Option<Instant>,
     /// The last writer that the unverified replica has refused, which learns when that ends.
     pub(super) refused_writer: Option<(SessionId, Term)>,
-    /// An administrator lets the replica be verified although a peer has another content.
-    pub(super) is_divergence_accepted: bool,
     pub(super) store_check: StoreCheck,
 }
 
@@ -91,10 +85,8 @@ impl CatchUp {
             miss_count: 0,
             short_answer_counts: Default::default(),
             recovery_deadline: None,
-            postponement: Default::default(),
             peer_grant_expiry: None,
             refused_writer: None,
-            is_divergence_accepted: false,
             store_check: StoreCheck::Due,
         }
     }
@@ -110,6 +102,11 @@ impl CatchUp {
         self.donor_end_lsn
     }
 
+    /// Returns whether the last attempt has brought nothing.
+    pub(super) fn has_missed(&self) -> bool {
+        self.miss_count > 0
+    }
+
     pub(super) fn is_deferred(&self) -> bool {
         self.step == Step::Queued(Priority::Deferred)
     }
@@ -119,15 +116,7 @@ impl CatchUp {
     }
 
     pub(super) fn is_fetching_from(&self, peer: NodeId) -> bool {
-        self.get_donor() == Some(peer)
-    }
-
-    /// Returns the donor of the fetch in flight.
-    pub(super) fn get_donor(&self) -> Option<NodeId> {
-        match self.step {
-            Step::Fetching { donor, .. } => Some(donor),
-            _ => None,
-        }
+        matches!(self.step, Step::Fetching { donor, .. } if donor == peer)
     }
 
     /// Makes the next fetch ask `peer` without a delay, because its session has just opened.
@@ -256,19 +245,6 @@ impl CatchUp {
         *count = if is_short { count.saturating_add(1) } else { 0 };
         let mut counts = membership.iter_nodes().zip(self.short_answer_counts);
         counts.all(|(peer, count)| peer == node || count >= ALARM_ANSWER_COUNT)
-    }
-
-    /// Returns whether the verification waits for another answer, to compare the bytes from `lsn`.
-    /// The wait is bounded, because the only peer that has committed them may have stopped.
-    pub(super) fn postpone_verification(&mut self, lsn: Lsn) -> bool {
-        let (previous_lsn, count) = self.postponement;
-        let count = if lsn == previous_lsn { count } else { 0 };
-        self.postponement = (lsn, count.saturating_add(1));
-        // The backoff from the wait for the peers' first answers must not delay the verification.
-        if count <= MAX_POSTPONEMENT_COUNT {
-            self.miss_count = self.miss_count.min(u32::from(count > 2));
-        }
-        count < MAX_POSTPONEMENT_COUNT
     }
 
     pub(super) fn reset_answer_counts(&mut self) {

@@ -2,8 +2,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use walbroker_catalog::TimelineSpec;
 use walbroker_client_core::writer::{Writer, WriterSettings};
 use walbroker_core::flow::{TenantUsage, TokenBucket};
@@ -19,7 +17,6 @@ use walbroker_core::{
     TimelineId,
 };
 
-use super::acknowledgement_queue::AcknowledgementQueue;
 use super::admission::AdmissionController;
 use super::disk_queue::{BatchNumber, DiskQueue, Output};
 use super::exclusion::ExclusionState;
@@ -37,11 +34,12 @@ use super::sessions::Sessions;
 use super::tail_table::TailTable;
 use super::transfers::TransferQueue;
 use super::upload_queue::UploadQueue;
-use super::{Action, DiskUsage, Event, LogNodeSettings, NodeIdentity, SessionId};
+use super::{Action, DiskUsage, Event, LogNodeSettings, NodeIdentity, SessionId, TrustedTenants};
 
 #[derive(Debug)]
 pub(super) struct Context {
     pub(super) settings: LogNodeSettings,
+    pub(super) trusted_tenants: TrustedTenants,
     pub(super) node: NodeId,
     pub(super) incarnation: Incarnation,
     pub(super) now: Instant,
@@ -52,9 +50,6 @@ pub(super) struct Context {
     /// Runs tail recovery. Its links and generations serve all other peer traffic too.
     pub(super) writer: Writer,
     pub(super) actions: VecDeque<Action>,
-    pub(super) acknowledgements: AcknowledgementQueue,
-    /// The replicas that store their positions, each with its deadline, earliest first.
-    pub(super) position_saves: VecDeque<(Instant, TimelineId)>,
     pub(super) admission: AdmissionController,
     pub(super) disk: DiskQueue,
     pub(super) disk_usage: DiskUsage,
@@ -62,10 +57,6 @@ pub(super) struct Context {
     /// generation is durable before its reconciliation is answered.
     pub(super) metadata_batch: BatchNumber,
     pub(super) peers: PeerTable<PeerProcess>,
-    /// Empty if the node signs no votes.
-    pub(super) vote_key: Bytes,
-    /// From each peer's last status.
-    pub(super) peer_vote_keys: FxHashMap<NodeId, Bytes>,
     pub(super) exclusion: ExclusionState,
     pub(super) store: StoreHealth,
     pub(super) reads: ReadQueue,
@@ -109,6 +100,7 @@ impl Context {
     ) -> Self {
         Self {
             settings,
+            trusted_tenants: TrustedTenants::default(),
             node: identity.node,
             incarnation: identity.incarnation,
             now,
@@ -116,15 +108,11 @@ impl Context {
             sessions: Sessions::default(),
             writer: Writer::new(WriterSettings::default()),
             actions: VecDeque::new(),
-            acknowledgements: AcknowledgementQueue::default(),
-            position_saves: VecDeque::new(),
             admission: AdmissionController::new(settings.disk_stall_timeout),
             disk: DiskQueue::default(),
             disk_usage,
             metadata_batch: BatchNumber::default(),
             peers: PeerTable::new(now, LOG_NODE_PEER_TIMEOUTS),
-            vote_key: Bytes::new(),
-            peer_vote_keys: FxHashMap::default(),
             exclusion: ExclusionState::default(),
             store: StoreHealth::default(),
             reads: ReadQueue::default(),
@@ -165,25 +153,6 @@ impl Context {
 
     pub(super) fn is_peer_alive(&self, peer: NodeId) -> bool {
         self.peers.get_state(self.now, peer) == PeerState::Alive
-    }
-
-    /// Returns whether `peer` is dead for this node, although another reports it alive.
-    pub(super) fn is_link_cut(&self, peer: NodeId) -> bool {
-        self.peers.get_state(self.now, peer) == PeerState::Dead
-            && self.peers.is_alive_anywhere(self.now, peer)
-    }
-
-    /// Returns whether a peer in `membership` runs version 0.4.0 or earlier, or `None` if unknown.
-    pub(super) fn has_previous_release(&self, membership: &Membership) -> Option<bool> {
-        let mut result = Some(false);
-        for peer in membership.iter_peers(self.node) {
-            match self.peers.get_details(peer).is_previous_release {
-                Some(true) => return Some(true),
-                Some(false) => {}
-                None => result = None,
-            }
-        }
-        result
     }
 
     /// Accepts a request of a replica's membership version or the next, whose quorums the sender
@@ -247,9 +216,6 @@ impl Context {
     pub(super) fn emit_output(&mut self, output: Output) {
         match output {
             Output::Reply(session, timeline, body) => self.send_reply(session, timeline, body),
-            Output::Request(peer, timeline, RequestBody::Flushed(flushed)) => {
-                (self.acknowledgements).push_message(self.now, peer, (timeline, flushed))
-            }
             Output::Request(peer, timeline, body) => {
                 self.writer.links_mut().send_request(peer, timeline, body);
             }

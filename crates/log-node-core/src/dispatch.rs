@@ -13,6 +13,7 @@ use walbroker_core::timeouts::HANDOVER_TIMEOUT;
 use walbroker_core::{Instant, NodeId, TimelineId};
 
 use super::admission::RequestCounts;
+use super::authorization::{authorize_request, is_follower_request, is_visible};
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
@@ -91,7 +92,7 @@ impl LogNode {
             session,
             Response::Generations(context.writer.get_generations().to_entries()),
         );
-        // A consumer selects sources as soon as it has these first responses, and a peer acknowledges.
+        // A consumer selects sources as soon as it has these first responses.
         if !matches!(hello.role, SessionRole::Client { .. }) {
             self.send_heartbeats();
         }
@@ -273,7 +274,6 @@ impl LogNode {
         let is_opened = event == LinkEvent::Opened;
         if !matches!(event, LinkEvent::Responses(_)) {
             self.context.peers.set_connected(peer, is_opened);
-            self.context.peers.get_details_mut(peer).accepts_flushed = false;
             let timelines: Vec<_> = (self.replicas.iter_unsettled())
                 .filter(|replica| replica.is_catching_up_with(peer))
                 .map(|replica| replica.spec.id)
@@ -291,7 +291,6 @@ impl LogNode {
         if is_opened {
             // A returning peer waits for the report that it is alive.
             self.context.exclusion.expire_status();
-            self.has_new_peer_link = true;
         }
         if !responses.is_empty() {
             self.context.peers.record_response(now, peer);
@@ -304,8 +303,6 @@ impl LogNode {
                 Response::Heartbeat(heartbeat) => {
                     let state = self.context.peers.get_details_mut(peer);
                     state.record_process(now, heartbeat.incarnation, heartbeat.is_draining);
-                    state.accepts_flushed = heartbeat.accepts_flushed;
-                    state.is_previous_release = Some(!heartbeat.accepts_flushed);
                     state.upload_limit = heartbeat.upload_limit;
                     state.disk_budget_bytes = heartbeat.load.disk_budget_bytes;
                 }
@@ -317,9 +314,7 @@ impl LogNode {
                         ReplyBody::Fetched(fetched) => {
                             replica.handle_fetched(context, peer, *fetched)
                         }
-                        ReplyBody::State(state) => {
-                            replica.handle_peer_state(context, peer, Some(state))
-                        }
+                        ReplyBody::State(state) => replica.handle_peer_state(context, peer, &state),
                         ReplyBody::Lease(reply) => replica.handle_lease_reply(context, peer, reply),
                         ReplyBody::Refused(refused) => {
                             replica.handle_peer_refusal(context, peer, &refused)
@@ -333,16 +328,6 @@ impl LogNode {
             self.update_replica(timeline, |replica, context| {
                 replica.finish_tail_recovery(context, &event)
             });
-        }
-    }
-
-    /// Repeats the requests of the pending elections after a link to a peer has opened.
-    pub(super) fn resume_elections(&mut self) {
-        if std::mem::take(&mut self.has_new_peer_link) {
-            self.replicas
-                .update_matching(Replica::has_election, |replica| {
-                    replica.maintain_election(&mut self.context)
-                });
         }
     }
 
@@ -361,7 +346,7 @@ impl LogNode {
             self.replicas
                 .update_at(indexes[position], |replica| match report.role {
                     NodeRole::LogNode if replica.spec.membership.contains(report.node) => {
-                        replica.learn_peer_progress(context, report.node, &report.progress)
+                        replica.learn_peer_progress(context, &report.progress)
                     }
                     NodeRole::LogNode => {}
                     NodeRole::PageServer if replica.consumer_node == Some(report.node) => {
@@ -428,82 +413,6 @@ fn refuse_request(
     context.emit_after(batch, Output::Reply(session, timeline, reply));
 }
 
-/// A tenant's session cannot distinguish another tenant's timeline from an unknown one.
-fn is_visible(replica: &Replica, role: SessionRole) -> bool {
-    match role {
-        SessionRole::Client { tenant } | SessionRole::Consumer { tenant, .. } => {
-            tenant.is_none_or(|tenant| tenant == replica.spec.tenant)
-        }
-        SessionRole::Peer { .. } => true,
-    }
-}
-
-fn authorize_request(
-    replica: &Replica,
-    context: &mut Context,
-    role: SessionRole,
-    body: &RequestBody,
-    is_permitted_consumer: impl Fn(NodeId) -> bool,
-) -> Result<(), Refusal> {
-    if !is_visible(replica, role) {
-        return Err(Refusal::UnknownTimeline);
-    }
-    let unassigned_node = match (role, body) {
-        // A seal is permanent, so it needs an administrator. A member of version 0.4.0 grants a
-        // tenant's vote, which cannot be withdrawn, so beside one a refusal would be false.
-        (SessionRole::Client { tenant: Some(_) }, _) if is_seal_request(body) => {
-            match context.has_previous_release(&replica.spec.membership) {
-                Some(true) => None,
-                Some(false) => return Err(Refusal::PermissionDenied),
-                None => {
-                    let cause = "a seal needs an administrator, unless a member that has not answered runs version 0.4.0";
-                    return Err(Refusal::Unavailable(cause.to_owned()));
-                }
-            }
-        }
-        // Any log node may coordinate the replacement of a dead one.
-        (SessionRole::Peer { .. }, RequestBody::GetState) => None,
-        (SessionRole::Peer { .. }, RequestBody::ReportLoss(_)) => None,
-        (SessionRole::Peer { node, .. }, _) if !replica.spec.membership.contains(node) => {
-            Some(node)
-        }
-        // A shard's previous owner ends its stream. The request affects only its own session.
-        (SessionRole::Consumer { .. }, RequestBody::Unsubscribe(_)) => None,
-        (SessionRole::Consumer { node, .. }, _)
-            if replica.consumer_node != Some(node) && !is_permitted_consumer(node) =>
-        {
-            Some(node)
-        }
-        _ => None,
-    };
-    if let Some(node) = unassigned_node {
-        context.needs_catalog = true;
-        return Err(Refusal::Unavailable(format!(
-            "its catalog does not assign the timeline to node {node}"
-        )));
-    }
-    Ok(())
-}
-
-/// Any page server may follow a shard. It could assign itself that shard anyway, and a check of the
-/// named follower would race with every shard move.
-fn is_follower_request(replica: &Replica, body: &RequestBody) -> bool {
-    match body {
-        RequestBody::Subscribe(subscribe) => replica.is_follower_epoch(subscribe.epoch),
-        RequestBody::Recover(_) => matches!(replica.spec.consumer, ConsumerSpec::Shard(_)),
-        _ => false,
-    }
-}
-
-fn is_seal_request(body: &RequestBody) -> bool {
-    let (candidacy, term) = match body {
-        RequestBody::Vote(vote) => (vote.candidacy, vote.term),
-        RequestBody::Elected(elected) => (elected.candidacy, elected.history.get_term()),
-        _ => return false,
-    };
-    candidacy == Candidacy::TailRecovery && term.is_sealed()
-}
-
 fn dispatch_request(
     replica: &mut Replica,
     context: &mut Context,
@@ -551,21 +460,13 @@ fn dispatch_request(
         }
         (RequestBody::Unsubscribe(epoch), _) => replica.handle_unsubscribe(context, session, epoch),
         (RequestBody::Recover(term), _) => replica.handle_recover(context, term),
-        (RequestBody::Fetch(fetch), SessionRole::Peer { node, .. }) => {
-            replica.acknowledge_offloaded_bytes(context, node, &fetch);
+        (RequestBody::Fetch(fetch), SessionRole::Peer { .. }) => {
             replica.handle_fetch(context, session, &fetch)
         }
         (RequestBody::Lease(request), SessionRole::Peer { node, .. }) => {
             replica.handle_lease_request(context, session, node, request)
         }
-        (RequestBody::Flushed(flushed), SessionRole::Peer { node, generation })
-            if node != context.node =>
-        {
-            replica.handle_peer_flushed(context, (node, generation), flushed)
-        }
-        (RequestBody::Forwarded(message), _) => {
-            replica.handle_forwarded(context, session, &message)
-        }
+        (RequestBody::Forwarded(_), _) => {}
         (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
             replica.learn_uploaded(context, lsn)
         }

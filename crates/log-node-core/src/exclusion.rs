@@ -195,7 +195,6 @@ impl Context {
     }
 
     pub(super) fn handle_peer_status(&mut self, peer: NodeId, status: PeerStatus) {
-        self.record_vote_key(peer, &status.vote_key);
         let generation = self.get_generation(peer);
         let state = &mut self.exclusion;
         state
@@ -407,7 +406,6 @@ impl Context {
                 && node != self.node
             {
                 let status = PeerStatus {
-                    vote_key: self.vote_key.clone(),
                     stored_generation: self.get_generation(node),
                     responsive_nodes: responsive_nodes.clone(),
                     silent_nodes: silent_nodes.clone(),

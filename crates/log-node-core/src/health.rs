@@ -22,10 +22,6 @@ pub(super) struct PeerProcess {
     pub(super) upload_limit: Option<UploadLimit>,
     /// From its last heartbeat, or zero before the first.
     pub(super) disk_budget_bytes: u64,
-    /// From its last heartbeat on the open link: the next process may be of version 0.4.0.
-    pub(super) accepts_flushed: bool,
-    /// Whether its last heartbeat was of version 0.4.0 or earlier. `None` before the first.
-    pub(super) is_previous_release: Option<bool>,
     /// The newest process that has sent a heartbeat or a lease request.
     incarnation: Option<Incarnation>,
     /// When this node last saw the peer replace one process by another.
@@ -34,15 +30,14 @@ pub(super) struct PeerProcess {
 
 impl PeerProcess {
     /// Ignores a late message of an earlier process, whose draining would otherwise release the
-    /// leases of its successor. Processes of version 0.1.0 send no `incarnation`, so among them the
-    /// latest message counts.
+    /// leases of its successor.
     pub(super) fn record_process(
         &mut self,
         now: Instant,
-        incarnation: Option<Incarnation>,
+        incarnation: Incarnation,
         is_draining: bool,
     ) {
-        self.is_draining &= self.incarnation.is_some();
+        let incarnation = Some(incarnation);
         mark_branch(
             "late_draining_ignored",
             is_draining && incarnation < self.incarnation,
@@ -138,22 +133,5 @@ impl OffloadHealth {
     pub(super) fn is_advancing(&self, now: Instant) -> bool {
         !self.is_disk_filled
             && (now < self.progress_expiry || (self.is_awaiting_result && !self.has_failed))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn peer_without_an_incarnation_stops_draining_at_its_next_message() {
-        let mut peer = PeerProcess::default();
-        peer.record_process(Instant::ZERO, None, true);
-        assert!(peer.is_draining);
-        peer.record_process(Instant::ZERO, None, false);
-        assert!(!peer.is_draining);
-        peer.record_process(Instant::ZERO, Some(Incarnation::default()), false);
-        peer.record_process(Instant::ZERO, None, true);
-        assert!(!peer.is_draining);
     }
 }

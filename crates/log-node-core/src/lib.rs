@@ -1,9 +1,9 @@
 //! Every decision of a log node: replication, catch-up, streaming, leases, uploads and trimming.
 
 mod absence;
-mod acknowledgement_queue;
 mod actions;
 mod admission;
+mod authorization;
 mod catalog;
 mod catch_up;
 mod chunks;
@@ -55,6 +55,7 @@ use walbroker_core::{BatchId, Instant, NodeId, TimelineId};
 
 pub use self::actions::*;
 pub use self::admission::TenantLimits;
+pub use self::authorization::TrustedTenants;
 use self::catalog::OutdatedTimelines;
 use self::catch_up::Priority;
 use self::context::Context;
@@ -102,7 +103,6 @@ pub struct LogNode {
     deferred_reports: FxHashMap<(TimelineId, NodeId), Report>,
     /// When each page server lost a shard. It streams on until its successor has claimed the shard.
     former_owners: FxHashMap<(ConsumerSpec, NodeId), Instant>,
-    has_new_peer_link: bool,
     sweep: Sweep,
     offloader: Offloader,
 }
@@ -122,7 +122,7 @@ impl LogNode {
                 catalog_batch_id: self.catalog_batch_id,
                 catalog_epoch: context.exclusion.get_catalog_epoch(),
                 applied_exclusions: context.exclusion.list_applied_exclusions(),
-                vote_keys: context.list_vote_keys(),
+                vote_keys: Vec::new(),
             });
             context
                 .disk
@@ -130,10 +130,7 @@ impl LogNode {
                 .operations
                 .push(WriteOperation::SetNodeMetadata { metadata });
         }
-        let indexes = std::mem::take(&mut context.disk.open_batch.replicas);
-        (self.replicas).update_each(&indexes, |replica| replica.acknowledge_to_peers(context));
         let batch = &mut context.disk.open_batch;
-        batch.replicas = indexes;
         (self.replicas).update_each(&batch.metadata_replicas, |replica| {
             batch.operations.extend(replica.seal_batch())
         });
@@ -168,7 +165,6 @@ impl LogNode {
         for output in batch.outputs {
             self.context.emit_output(output);
         }
-        (self.context).send_acknowledgements(acknowledgement_queue::MAX_PEERS_PER_SYNC);
         (self.replicas).update_each(&batch.replicas, |replica| {
             replica.handle_synced(&mut self.context)
         });
@@ -219,7 +215,6 @@ impl LogNode {
             return Some(action);
         }
         self.end_closed_streams();
-        self.resume_elections();
         self.admit_transfers();
         let needs_catalog = std::mem::take(&mut self.context.needs_catalog);
         self.context
@@ -310,8 +305,7 @@ impl LogNode {
                 tail,
                 is_stored,
                 unreadable_indexes,
-                checksums,
-            } => self.handle_offload_result(tail, is_stored, &unreadable_indexes, &checksums),
+            } => self.handle_offload_result(tail, is_stored, &unreadable_indexes),
             Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
             Completion::ListTails(tails) => self.handle_tail_listing(tails),
             Completion::FindSegmentsEnd { timeline, end_lsn } => {
@@ -359,11 +353,9 @@ impl LogNode {
             || (drain_duration >= MIN_DRAIN_DURATION && self.is_drained())
     }
 
-    /// Makes the node sign its votes with the random `key`, unless its verified disk holds one.
-    pub fn set_vote_key(&mut self, key: [u8; 32]) {
-        if self.context.vote_key.is_empty() {
-            self.context.vote_key = key.to_vec().into();
-        }
+    /// Replaces the tenants whose sessions may vote, announce elections and append.
+    pub fn set_trusted_tenants(&mut self, tenants: TrustedTenants) {
+        self.context.trusted_tenants = tenants;
     }
 
     /// Replaces the limits on what tenants append.

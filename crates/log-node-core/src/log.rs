@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use walbroker_catalog::TimelineSpec;
-use walbroker_core::protocol::{Flushed, RangeChecksum};
+use walbroker_core::protocol::Flushed;
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::timeouts::CACHE_DURATION;
 use walbroker_core::{Lsn, SegmentSize, TimelineId};
@@ -26,8 +26,6 @@ pub(super) struct Log {
     /// The first byte on the disk. Earlier bytes are in uploaded segments, or else in `extents`.
     start_lsn: Lsn,
     extents: Vec<TailExtent>,
-    /// Covers the last offloaded bytes, all in one segment, and ends at or above `start_lsn`.
-    offloaded_checksum: Option<Box<RangeChecksum>>,
     flush_lsn: Lsn,
     /// What `flush_lsn` becomes when the batches before `batch` are durable.
     sealed_lsn: Lsn,
@@ -52,7 +50,6 @@ impl Log {
         spec: &TimelineSpec,
         stored_range: Option<Range<Lsn>>,
         extents: Vec<TailExtent>,
-        offloaded_checksum: Option<RangeChecksum>,
     ) -> Self {
         for extent in &extents {
             context.tails.add_extent(extent);
@@ -65,10 +62,6 @@ impl Log {
             index,
             start_lsn: range.start,
             extents,
-            // A damaged disk can hold fewer bytes than were committed.
-            offloaded_checksum: offloaded_checksum
-                .filter(|it| it.end_lsn <= range.end)
-                .map(Box::new),
             flush_lsn: range.end,
             sealed_lsn: range.end,
             end_lsn: range.end,
@@ -110,11 +103,6 @@ impl Log {
 
     pub(super) fn get_extents(&self) -> &[TailExtent] {
         &self.extents
-    }
-
-    /// Returns a checksum after whose end the disk holds the rest of the log.
-    pub(super) fn get_offloaded_checksum(&self) -> Option<RangeChecksum> {
-        self.offloaded_checksum.as_deref().copied()
     }
 
     pub(super) fn is_stored(&self) -> bool {
@@ -187,11 +175,6 @@ impl Log {
         self.end_lsn = end_lsn;
     }
 
-    /// Invalidates the uncommitted bytes of the reads in flight.
-    pub(super) fn change_version(&mut self, context: &mut Context) {
-        self.versions = LogVersions::new(context.allocate_id());
-    }
-
     /// Notes a new history, which keeps the bytes that [`Self::discard_suffix`] does not drop.
     pub(super) fn record_new_history(&mut self, context: &mut Context) {
         self.versions.advance_version(context.allocate_id());
@@ -200,7 +183,7 @@ impl Log {
     /// Invalidates the cached bytes, and the uncommitted ones of the reads in flight.
     pub(super) fn invalidate_cache(&mut self, context: &mut Context) {
         self.cache_cursor = CacheCursor::default();
-        self.change_version(context);
+        self.versions = LogVersions::new(context.allocate_id());
     }
 
     pub(super) fn discard_suffix(&mut self, context: &mut Context, lsn: Lsn) {
@@ -209,15 +192,11 @@ impl Log {
         self.versions.record_truncation(context.allocate_id(), lsn);
         (context.cache).discard_suffix(context.now, &mut self.cache_cursor, lsn);
         self.invalidate_suffix(lsn);
-        if (self.offloaded_checksum.take_if(|it| it.end_lsn > lsn)).is_some() {
-            self.save_metadata(context);
-        }
     }
 
     pub(super) fn discard_prefix(&mut self, context: &mut Context, lsn: Lsn) {
         let timeline = self.timeline;
         self.queue_write(context, WriteOperation::Trim { timeline, lsn });
-        self.offloaded_checksum.take_if(|it| it.end_lsn < lsn);
         self.start_lsn = lsn;
         self.save_metadata(context);
     }
@@ -229,7 +208,7 @@ impl Log {
         self.release_extents(context, Lsn(u64::MAX));
         self.invalidate_suffix(lsn);
         self.invalidate_cache(context);
-        (self.start_lsn, self.offloaded_checksum) = (lsn, None);
+        self.start_lsn = lsn;
         self.save_metadata(context);
     }
 
@@ -242,19 +221,9 @@ impl Log {
         self.release_extents(context, Lsn(u64::MAX));
     }
 
-    /// Frees the first bytes on the disk, which a tail object now holds. `checksum` starts with them.
-    pub(super) fn add_extent(
-        &mut self,
-        context: &mut Context,
-        extent: TailExtent,
-        checksum: Option<RangeChecksum>,
-    ) {
+    /// Frees the first bytes on the disk, which a tail object now holds.
+    pub(super) fn add_extent(&mut self, context: &mut Context, extent: TailExtent) {
         let (timeline, lsn) = (self.timeline, extent.range.end);
-        if let Some(checksum) = checksum {
-            let previous = self.offloaded_checksum.take();
-            let combined = previous.and_then(|it| it.concatenate_range(checksum));
-            self.offloaded_checksum = Some(Box::new(combined.unwrap_or(checksum)));
-        }
         context.tails.add_extent(&extent);
         self.extents.push(extent);
         (context.tails).record_extent_count(timeline, self.extents.len());

@@ -8,12 +8,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use walbroker_catalog::TimelineSpec;
 use walbroker_core::progress::LeasePromise;
-use walbroker_core::protocol::RangeChecksum;
 use walbroker_core::rules::{Acceptor, Exclusion, UnverifiedCause};
 use walbroker_core::storage::{StoredState, TailId};
 use walbroker_core::{BatchId, CatalogVersion, Generation, Lsn, NodeId, Term};
-
-use super::replica::CommitEvidence;
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -38,7 +35,7 @@ pub(super) struct NodeMetadata {
     /// The exclusions of the last catalog that was applied in full. The disk holds every replica that
     /// this catalog shares with those nodes. Version 0.4.0 ends before this field.
     pub(super) applied_exclusions: Vec<(NodeId, Generation)>,
-    /// The vote keys of this node and its peers, which a cut link could not carry after a restart.
+    /// Only version 0.5.0 sets it.
     pub(super) vote_keys: Vec<(NodeId, Vec<u8>)>,
 }
 
@@ -80,17 +77,16 @@ pub(super) struct ReplicaMetadata {
     pub(super) extents: Vec<TailExtent>,
     /// Version 0.2.0 ends before this field.
     pub(super) takeover: Option<Exclusion>,
-    /// Version 0.4.0 ends before these fields, and all its commits count as confirmed.
+    /// Only version 0.5.0 sets these three fields, and version 0.4.0 ends before them.
     pub(super) confirmed_lsn: Option<Lsn>,
-    pub(super) evidence: Option<CommitEvidence>,
-    /// The bytes from this LSN, later appends included, need a comparison with a peer's.
+    pub(super) evidence: Option<(Lsn, Lsn, Term, NodeId)>,
     pub(super) uncompared_lsn: Option<Lsn>,
     /// Committed bytes that are not served until they have matched the store.
     pub(super) withheld_range: Option<Range<Lsn>>,
     /// See [`Acceptor::opened_term`].
     pub(super) opened_term: Option<Term>,
-    /// Lets replicas compare offloaded bytes without the store.
-    pub(super) offloaded_checksum: Option<RangeChecksum>,
+    /// Only version 0.5.0 sets it.
+    pub(super) offloaded_checksum: Option<(Lsn, Lsn, u32, u32)>,
 }
 
 pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {

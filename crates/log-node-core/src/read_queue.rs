@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use walbroker_core::flow::{Account, FairQueue, MemoryBudget, MemoryOwner, Reservation};
-use walbroker_core::{Lsn, NodeId, StreamEpoch, TenantId, TimelineId};
+use walbroker_core::{Lsn, StreamEpoch, TenantId, TimelineId};
 
 use super::{ReadPlan, SessionId, TaskId};
 
@@ -38,16 +38,6 @@ pub(super) enum ReadPurpose {
     /// A fetch reads uncommitted bytes, which are valid only as far as the log has kept those of
     /// `log_version`.
     Fetch {
-        log_version: u64,
-        held_lsn: Lsn,
-    },
-    /// The session forwards a checksum of uncommitted bytes to `peer`.
-    Forward {
-        log_version: u64,
-        peer: NodeId,
-    },
-    /// The replica compares uncommitted bytes with a peer's checksum. The read has no session.
-    Checksum {
         log_version: u64,
     },
 }
@@ -143,11 +133,6 @@ impl ReadQueue {
             .is_none_or(|queue| {
                 queue.reads.len() < GUARANTEED_WAITING_COUNT || queue.reservation.has_capacity()
             })
-    }
-
-    /// Queues a read of the disk that this node needs itself.
-    pub(super) fn push_local_read(&mut self, read: PendingRead) {
-        self.node_reads.push_back(read);
     }
 
     pub(super) fn push_read(

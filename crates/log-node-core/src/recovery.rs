@@ -66,10 +66,6 @@ impl LogNode {
         let first_id = xxhash_rust::xxh3::xxh3_64(process_key.as_flattened());
         let mut context = Context::new(settings, identity, now, disk_usage, first_id);
         context.catalog_version = metadata.catalog_version;
-        // Any other disk may be a copy, which must not sign for its original.
-        if verification == DiskVerification::Verified {
-            context.restore_vote_keys(metadata.vote_keys);
-        }
         let mut node = Self {
             identity,
             context,
@@ -79,7 +75,6 @@ impl LogNode {
             catalog_batch_id: metadata.catalog_batch_id,
             deferred_reports: Default::default(),
             former_owners: Default::default(),
-            has_new_peer_link: false,
             sweep: Sweep::default(),
             offloader: Offloader::new(now, settings.transfer_bytes),
         };

@@ -22,7 +22,7 @@ pub fn find_lost_lsn(
     let has_earlier_writer = |state: &ReplicaState| {
         let promise = state.writer_promise;
         promise.term < term
-            && state.opened_term.is_none_or(|it| it == promise.term)
+            && state.opened_term == promise.term
             && (promise.writer).map_or(promise.term.0 == 0, |id| {
                 Some(id) != acceptor.promise.writer
             })
@@ -33,7 +33,7 @@ pub fn find_lost_lsn(
             .all(|it| it.promise.term < term || (has_appends && has_earlier_writer(it)));
     let lsn = match is_opening_forgotten {
         true => stored.end_lsn,
-        false => metadata.confirmed_lsn.unwrap_or(acceptor.commit_lsn),
+        false => acceptor.commit_lsn,
     };
     let best = states.iter().max_by_key(|state| state.get_position());
     let is_lost = best.is_some_and(|best| {

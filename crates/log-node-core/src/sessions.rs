@@ -244,9 +244,8 @@ mod tests {
             sessions.send_heartbeats(now, |_, is_idle| Heartbeat {
                 load: Default::default(),
                 is_draining: false,
-                incarnation: None,
+                incarnation: Default::default(),
                 is_recovering: false,
-                accepts_flushed: false,
                 is_idle,
                 upload_limit: None,
             });

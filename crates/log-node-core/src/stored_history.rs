@@ -35,7 +35,7 @@ pub struct StoredReplica {
     /// The LSNs of each offloaded extent, its object, and its offset there. The extents are
     /// contiguous and end at the start of `committed_range`.
     pub extents: Vec<(Range<Lsn>, TailId, u64)>,
-    /// The bytes from it may be a faulty writer's second content, which only a verified digest rules out.
+    /// The end of the log, or the start of the range that a disk of version 0.5.0 withholds.
     pub compared_lsn: Lsn,
     history: TermHistory,
     end_lsn: Lsn,
@@ -161,7 +161,6 @@ pub fn list_stored_replicas(stored: &StoredState) -> Result<Vec<StoredReplica>, 
             spec: metadata.spec,
             committed_range: timeline.start_lsn..commit_lsn,
             compared_lsn: (metadata.withheld_range.as_ref().map(|range| range.start))
-                .or(metadata.uncompared_lsn)
                 .unwrap_or(timeline.end_lsn),
             end_lsn: timeline.end_lsn,
             discarded_lsn: timeline.start_lsn,

@@ -126,16 +126,6 @@ impl Streams {
         self.epoch
     }
 
-    /// Returns the session of the stream that holds the lease.
-    pub(super) fn find_leased_session(&self) -> Option<SessionId> {
-        let mut streams = self.streams.iter();
-        Some(
-            streams
-                .find(|stream| stream.kind == StreamKind::Lease)?
-                .session,
-        )
-    }
-
     pub(super) fn get_count(&self) -> usize {
         self.streams.len()
     }

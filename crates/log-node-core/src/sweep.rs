@@ -36,7 +36,6 @@ impl LogNode {
             self.context.resume_time = now;
         }
         self.context.writer.handle_tick(now);
-        self.context.send_acknowledgements(0);
         self.context.admission.handle_tick(now);
         let cache_bytes = self.context.settings.cache_bytes;
         (self.context.cache).evict_entries(now, cache_bytes, CACHE_DURATION);
@@ -44,13 +43,8 @@ impl LogNode {
         if !self.context.is_disk_stalled() {
             self.continue_catalog_change();
             self.release_early_requests();
-            self.run_short_timeouts(gap);
+            self.probe_silent_writers(gap);
             self.maintain_replicas();
-            while let Some((_, timeline)) =
-                (self.context.position_saves).pop_front_if(|entry| entry.0 <= now)
-            {
-                self.update_replica(timeline, Replica::save_scheduled_positions);
-            }
             self.maintain_tails();
             self.context.maintain_exclusions();
             self.send_heartbeats();
@@ -106,8 +100,7 @@ impl LogNode {
             .send_heartbeats(context.now, |role, is_idle| Heartbeat {
                 load: restrict_load(load, role),
                 is_idle,
-                accepts_flushed: matches!(role, SessionRole::Peer { .. }),
-                incarnation: Some(context.incarnation),
+                incarnation: context.incarnation,
                 upload_limit: (context.uploads.get_limit())
                     .filter(|_| matches!(role, SessionRole::Peer { .. })),
                 is_recovering: self.sweep.recovery_start_time.is_some(),
@@ -150,14 +143,14 @@ impl LogNode {
         }
     }
 
-    /// Runs the timeouts that cannot wait for a sweep, and have expired within the last `tick_gap`.
-    fn run_short_timeouts(&mut self, tick_gap: Duration) {
+    /// Runs the probes that have become due within the last `tick_gap`, which cannot wait for a sweep.
+    fn probe_silent_writers(&mut self, tick_gap: Duration) {
         let timelines: Vec<_> = (self.replicas.iter_unsettled())
-            .filter(|replica| replica.has_short_timeout(&self.context, tick_gap))
+            .filter(|replica| replica.is_probe_due(&self.context, tick_gap))
             .map(|replica| replica.spec.id)
             .collect();
         for timeline in timelines {
-            self.update_replica(timeline, Replica::handle_short_timeout);
+            self.update_replica(timeline, |replica, context| replica.probe_peers(context));
         }
     }
 

@@ -99,9 +99,9 @@ impl EventLoop {
             node: id,
             incarnation,
         } = identity;
+        node.set_trusted_tenants(settings.trusted_tenants.clone().unwrap_or_default());
         node.set_tenant_limits(settings.tenant_rate_limit.clone().unwrap_or_default());
         node.set_tail_seed(rand::random());
-        node.set_vote_key(rand::random());
         node.set_memory_budget(context.transport.get_memory_budget().clone());
         let options = node.get_session_options();
         let reporter = Some(Reporter {
@@ -387,10 +387,7 @@ impl EventLoop {
                 plan,
                 segment,
                 may_delegate,
-                is_withheld,
-            } => self.start_task(|storage| {
-                storage.compare_segment(plan, segment, may_delegate, is_withheld)
-            }),
+            } => self.start_task(|storage| storage.compare_segment(plan, segment, may_delegate)),
             Action::DetachSegments(segments) => {
                 self.start_task(|storage| storage.detach_segments(*segments))
             }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use humantime::Duration;
 use walbroker_catalog::fleet::{MoveLimits, ReplacementSettings};
-use walbroker_log_node_core::{LogNodeSettings as CoreSettings, TenantLimits};
+use walbroker_log_node_core::{LogNodeSettings as CoreSettings, TenantLimits, TrustedTenants};
 use walbroker_remote_store::StoreSettings;
 use walbroker_remote_store::get_max_request_count;
 use walbroker_service::{FleetSettings, NodeSettings};
@@ -45,6 +45,10 @@ pub struct LogNodeSettings {
     /// `7=10MiB,default=50MiB` [default: none]
     #[arg(long, value_name = "TENANT=SIZE,...", value_parser = parse_tenant_limits)]
     pub tenant_rate_limit: Option<TenantLimits>,
+    /// The tenants whose certificates may write without a gateway, such as `7,12`, or `all`. A
+    /// faulty program with such a certificate can corrupt its tenant's timelines [default: none]
+    #[arg(long, value_name = "TENANT,...", value_parser = parse_trusted_tenants)]
+    pub trusted_tenants: Option<TrustedTenants>,
     /// How often a replica publishes changed progress
     #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().report_interval.into())]
     pub report_interval: Duration,
@@ -144,6 +148,23 @@ fn parse_tenant_limits(text: &str) -> Result<TenantLimits, String> {
         }
     }
     Ok(limits)
+}
+
+fn parse_trusted_tenants(text: &str) -> Result<TrustedTenants, String> {
+    if text.trim() == "all" {
+        return Ok(TrustedTenants::All);
+    }
+    let names = text
+        .split(',')
+        .map(str::trim)
+        .filter(|name| !name.is_empty());
+    let tenants = names.map(|name| {
+        name.parse()
+            .map_err(|_| format!("{name:?}: expected tenant ids, or only \"all\""))
+    });
+    tenants
+        .collect::<Result<_, _>>()
+        .map(TrustedTenants::Listed)
 }
 
 fn parse_disk_budget(text: &str) -> Result<ByteSize, String> {

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
 use walbroker_catalog::{AdmissionChange, Catalog, Change};
-use walbroker_core::protocol::RangeChecksum;
 use walbroker_core::storage::{DeletionIntent, TailId};
 use walbroker_core::{Generation, Lsn, NodeId, SegmentSize, TimelineId};
 use walbroker_log_node_core::{Completion, NodeIdentity, ReadPart, ReadPlan, TaskId};
@@ -152,7 +151,7 @@ impl Storage {
     }
 
     pub(crate) async fn offload_tails(self, tail: TailId, plans: Vec<ReadPlan>) -> Completion {
-        let (mut unreadable_indexes, mut checksums) = (Vec::new(), Vec::new());
+        let mut unreadable_indexes = Vec::new();
         let offload = async {
             let mut index = Vec::from_iter(
                 plans
@@ -160,12 +159,6 @@ impl Storage {
                     .map(|plan| (Some(plan.timeline), plan.range.clone())),
             );
             let data = self.read_extents(plans, &mut unreadable_indexes).await?;
-            let mut remainder = &data[..];
-            for (_, range) in &index {
-                let part;
-                (part, remainder) = remainder.split_at((range.end - range.start) as usize);
-                checksums.push(RangeChecksum::from_bytes(range.start, part));
-            }
             for &plan_index in &unreadable_indexes {
                 index[plan_index].0 = None;
             }
@@ -181,7 +174,6 @@ impl Storage {
             tail,
             is_stored,
             unreadable_indexes,
-            checksums,
         }
     }
 

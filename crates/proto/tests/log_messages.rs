@@ -93,17 +93,16 @@ impl Samples {
                 generation: Generation(counter),
                 partner: NodeId(node as u32),
             }),
-            opened_term: self.get_flag(1).then_some(term),
-            signed_vote: Bytes::from_static(b"vote"),
+            opened_term: Term(self.numbers[0]),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }
     }
 
-    fn build_incarnation(&self) -> Option<Incarnation> {
-        self.get_flag(5).then_some(Incarnation {
+    fn build_incarnation(&self) -> Incarnation {
+        Incarnation {
             generation: Generation(self.numbers[0]),
             boot_count: self.numbers[1],
-        })
+        }
     }
 
     fn build_timeline(&self) -> TimelineId {
@@ -152,7 +151,6 @@ impl Samples {
                 writer,
                 candidacy,
                 history: history.clone(),
-                signed_votes: vec![Bytes::from_static(b"vote")],
             })),
             RequestBody::Append(Append {
                 membership_version,
@@ -182,7 +180,6 @@ impl Samples {
                 commit_lsn,
                 end_lsn: lsn,
                 max_bytes,
-                held_lsn: commit_lsn,
             })),
             RequestBody::Lease(LeaseRequest {
                 request_id,
@@ -200,19 +197,6 @@ impl Samples {
                 end_lsn: commit_lsn,
             }),
             RequestBody::Uploaded(lsn),
-            RequestBody::Flushed(PeerFlushed {
-                membership_version,
-                term,
-                checksum: RangeChecksum {
-                    start_lsn: lsn,
-                    end_lsn: commit_lsn,
-                    start_checksum: term.0 as u32,
-                    end_checksum: writer.0 as u32,
-                },
-            }),
-            RequestBody::ResetWitness(lsn),
-            RequestBody::ReportLoss(lsn),
-            RequestBody::AcceptDamage,
             RequestBody::Forwarded(self.data.clone()),
         ];
         let timeline = self.build_timeline();
@@ -248,6 +232,7 @@ impl Samples {
         vec![
             Refusal::UnknownTimeline,
             Refusal::PermissionDenied,
+            Refusal::UntrustedTenant(TenantId(7)),
             Refusal::Unverified,
             Refusal::StaleMembership(Membership {
                 version,
@@ -338,19 +323,9 @@ impl Samples {
             }),
             ReplyBody::Fetched(Box::new(Fetched {
                 state,
-                checksum: self.get_flag(0).then_some(RangeChecksum {
-                    start_lsn: commit_lsn,
-                    end_lsn: lsn,
-                    start_checksum: request_id as u32,
-                    end_checksum: uploaded_lsn.0 as u32,
-                }),
                 lsn,
                 data: data.clone(),
             })),
-            ReplyBody::Forward(Forward {
-                peer: NodeId(request_id as u32),
-                message: data.clone(),
-            }),
             ReplyBody::Lease(LeaseReply {
                 request_id,
                 is_granted: self.get_flag(0),
@@ -398,7 +373,6 @@ impl Samples {
                     ],
                 }),
                 Response::PeerStatus(Box::new(PeerStatus {
-                    vote_key: Bytes::from_static(b"key"),
                     stored_generation: Generation(self.numbers[0]),
                     responsive_nodes: self.numbers.map(|number| NodeId(number as u32)).into(),
                     silent_nodes: vec![NodeId(self.numbers[1] as u32)],
@@ -409,7 +383,6 @@ impl Samples {
                     is_draining: self.get_flag(0),
                     incarnation: self.build_incarnation(),
                     is_recovering: self.get_flag(1),
-                    accepts_flushed: self.get_flag(0),
                     is_idle: self.get_flag(2),
                     upload_limit: self.get_flag(2).then_some(
                         walbroker_core::protocol::UploadLimit {
@@ -542,29 +515,25 @@ fn invalid_values_have_typed_errors() {
     );
 }
 
-/// Clears every field that version 0.1.0 does not send.
+/// Version 0.5.0 sends every required field, and earlier ones do not.
 #[test]
-fn messages_of_the_first_release_are_accepted() {
-    let samples = Samples {
-        numbers: [1; 6],
-        data: Bytes::new(),
-    };
-    for mut request in samples.build_requests() {
-        let mut wire: v1::LogRequest = request.clone().into_wire();
-        if let (Some(v1::log_request::Body::Lease(encoded)), RequestBody::Lease(lease)) =
-            (&mut wire.body, &mut request.body)
-        {
-            (encoded.incarnation, lease.incarnation) = (None, None);
-        }
-        assert_eq!(Request::from_wire(wire), Ok(request));
-    }
+fn state_or_heartbeat_of_an_unsupported_release_is_malformed() {
     let heartbeat = v1::log_response::Heartbeat {
         load: Some(v1::NodeLoad::default()),
-        is_draining: true,
         ..Default::default()
     };
-    let heartbeat = Heartbeat::from_wire(heartbeat).unwrap();
-    assert_eq!((heartbeat.is_draining, heartbeat.incarnation), (true, None));
+    assert_eq!(
+        Heartbeat::from_wire(heartbeat),
+        Err(MalformedMessage::Missing("Incarnation"))
+    );
+    let state = v1::LogReplicaState {
+        opened_term: None,
+        ..ReplicaState::default().into_wire()
+    };
+    assert_eq!(
+        ReplicaState::from_wire(state),
+        Err(MalformedMessage::Missing("Term"))
+    );
 }
 
 /// A receiver ends its session on a `oneof` variant that it does not know.
@@ -589,7 +558,7 @@ fn every_variant_is_negotiated_or_known_to_the_first_release() {
         let field_number = get_field_number(|buffer| wire.body.unwrap().encode(buffer));
         let is_negotiated = matches!(
             request.body,
-            RequestBody::Reserve(_) | RequestBody::Flushed(_) | RequestBody::Forwarded(_)
+            RequestBody::Reserve(_) | RequestBody::Forwarded(_)
         );
         assert!(field_number <= 13 || is_negotiated, "{request:?}");
     }

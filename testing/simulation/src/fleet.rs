@@ -155,32 +155,6 @@ impl Simulation {
         self.send_input(FAULTY_WRITER, Input::Impersonate);
     }
 
-    /// While `is_expected`, only acknowledgements to correct writers define the committed log.
-    pub fn expect_false_commits(&mut self, is_expected: bool) {
-        self.world.history.has_false_commits = is_expected;
-    }
-
-    /// Permits `node` to report a commit over a second content that its peers have trimmed. It must
-    /// still neither serve nor upload it.
-    pub fn expect_withheld_content(&mut self, node: NodeId) {
-        self.world.history.withholding_node = Some(node);
-    }
-
-    /// Makes every later heartbeat look like one of version 0.4.0.
-    pub fn disable_peer_acknowledgements(&mut self) {
-        self.world.history.lacks_peer_acknowledgements = true;
-    }
-
-    /// Permits committed bytes to lose their quorum of disks after their acknowledgement.
-    pub fn expect_replaced_commits(&mut self, is_expected: bool) {
-        self.world.history.has_replaced_commits = is_expected;
-    }
-
-    /// Permits adjacent committed bytes to be on different quorums of disks.
-    pub fn expect_mixed_quorums(&mut self) {
-        self.world.history.has_mixed_quorums = true;
-    }
-
     /// Permits the log nodes to raise `alarm`.
     pub fn expect_alarm(&mut self, alarm: Alarm) {
         self.world.history.expected_alarm = Some(alarm);

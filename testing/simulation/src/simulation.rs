@@ -34,6 +34,8 @@ pub struct SimulationSettings {
     /// With a limit on a page server's changes, logs hold page records instead of random bytes.
     pub page_memory_bytes: Option<usize>,
     pub log_node: LogNodeSettings,
+    /// Whether the tenant of [`crate::FAULTY_WRITER`] is in `trusted_tenants`.
+    pub trusts_tenants: bool,
     pub consumer: ConsumerSettings,
     pub replacement: ReplacementSettings,
 }
@@ -49,6 +51,7 @@ impl Default for SimulationSettings {
             checkpoint_interval: Duration::from_secs(1),
             page_memory_bytes: None,
             log_node: LogNodeSettings::default(),
+            trusts_tenants: false,
             // Low enough that a standby sends both copies and notices.
             consumer: ConsumerSettings {
                 max_copy_rate: 2000,

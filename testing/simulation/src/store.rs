@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use walbroker_catalog::Change;
-use walbroker_core::protocol::RangeChecksum;
 use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
 use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
 use walbroker_core::{CatalogVersion, Instant, Lsn, NodeId, SegmentIndex, ShardId, TimelineId};
@@ -90,14 +89,13 @@ pub(crate) struct TailObject {
     pub(crate) data: Bytes,
     pub(crate) ranges: Vec<(TimelineId, Range<Lsn>)>,
     pub(crate) unreadable_indexes: Vec<usize>,
-    pub(crate) checksums: Vec<RangeChecksum>,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) enum StoreRequest {
     PutSegment(TimelineId, SegmentIndex, Bytes),
-    /// Reads the digest, and stores and verifies the bytes unless it matches. The flag is `is_withheld`.
-    CompareSegment(TimelineId, SegmentIndex, Bytes, bool),
+    /// Reads the digest, and stores and verifies the bytes unless it matches.
+    CompareSegment(TimelineId, SegmentIndex, Bytes),
     PutTail(NodeId, TailId, TailObject),
     PutIntent(NodeId, DeletionIntent),
     DeleteTail(NodeId, TailId),
@@ -134,7 +132,7 @@ pub(crate) enum StoreReply {
     Failure,
     /// A conditional write met other content.
     Conflict,
-    /// See [`walbroker_log_node_core::UploadOutcome::Superseded`].
+    /// Detached bytes differ from an object whose digest a member has verified.
     Superseded,
     Tails(TailListing),
     SegmentsEnd(Lsn),
@@ -176,7 +174,7 @@ impl ObjectStore {
     fn apply_request(&mut self, request: StoreRequest) -> StoreReply {
         match request {
             StoreRequest::PutSegment(timeline, segment, data)
-            | StoreRequest::CompareSegment(timeline, segment, data, _) => {
+            | StoreRequest::CompareSegment(timeline, segment, data) => {
                 if *self
                     .segments
                     .entry((timeline, segment))

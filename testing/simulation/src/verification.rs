@@ -81,13 +81,6 @@ impl Simulation {
                     false => (StoreReply::Success, Duration::ZERO),
                 }
             }
-            CompareSegment(timeline, segment, ref data, true)
-                if !(self.world).is_verified_by_member(process.node, (timeline, segment), data) =>
-            {
-                let reply =
-                    (self.world).compare_unproven_segment(process.node, (timeline, segment), data);
-                (reply, Duration::ZERO)
-            }
             CompareSegment(timeline, segment, ..) => {
                 let is_found = self.world.store.segments.contains_key(&(timeline, segment))
                     && !self.world.draw_false_not_found();

@@ -398,10 +398,6 @@ impl Consumer {
         for (response, index) in responses.into_iter().zip(indexes) {
             match response {
                 Response::Heartbeat(heartbeat) => self.handle_heartbeat(id, &heartbeat),
-                Response::Reply {
-                    timeline,
-                    body: ReplyBody::Forward(forward),
-                } => self.context.links.forward_message(timeline, forward),
                 Response::Reply { body, .. } => byte_count += self.handle_reply(id, index, body),
                 _ => {}
             }

@@ -209,7 +209,6 @@ impl Calls {
                             commit_lsn: lsn,
                             end_lsn: lsn,
                             max_bytes: call.query.get_data_limit(),
-                            held_lsn: Lsn(0),
                         })),
                     };
                     let key = (call.timeline, body.get_tag());

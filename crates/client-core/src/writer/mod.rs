@@ -264,10 +264,6 @@ impl Writer {
                 }
                 Response::Credit(credit) => self.context.flow.handle_credit(now, node, credit),
                 _ if !is_current => {}
-                Response::Reply {
-                    timeline,
-                    body: ReplyBody::Forward(message),
-                } => self.context.links.forward_message(timeline, message),
                 Response::Reply { timeline, body } if body.answers_writer() => {
                     if let Some(state) = index.and_then(|index| self.timelines.get_at_mut(index))
                         && let Err(error) = state.handle_reply(&mut self.context, node, body)

@@ -49,7 +49,6 @@ fn get_time(seconds: u64) -> walbroker_core::Instant {
 
 fn build_fetch_reply(byte_count: usize) -> Response {
     let fetched = Fetched {
-        checksum: None,
         state: Default::default(),
         lsn: Default::default(),
         data: vec![0; byte_count].into(),

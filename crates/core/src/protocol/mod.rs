@@ -4,7 +4,6 @@
 //! receives batches of [`Response`]. Each direction of a session is ordered and loses messages
 //! only by closing. The first response is [`Response::Generations`].
 
-mod checksum;
 mod credit;
 mod refusal;
 mod request;

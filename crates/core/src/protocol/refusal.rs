@@ -42,7 +42,7 @@ pub enum TrimBlocker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Error, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Alarm {
-    #[error("a stored segment or a peer differs from the committed log, so trimming is stopped")]
+    #[error("a stored segment differs from the committed log, so trimming is stopped")]
     SegmentMismatch,
     #[error("every replica ends below an LSN that was committed, so the timeline is stopped")]
     LogLost,
@@ -55,6 +55,10 @@ pub enum Refusal {
     UnknownTimeline,
     #[error("the session's role does not permit this request on the timeline")]
     PermissionDenied,
+    #[error(
+        "tenant {0} may not write directly to log nodes: append through a gateway, or add the tenant to trusted_tenants on every log node"
+    )]
+    UntrustedTenant(TenantId),
     #[error("the replica is unverified until it has reconciled with its peers")]
     Unverified,
     #[error("the membership version is stale: the current version is {}", .0.version)]

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::progress::Incarnation;
 use crate::{
@@ -74,8 +73,7 @@ pub enum RequestBody {
     Lease(LeaseRequest),
     /// Tells a peer that every segment below this LSN is stored. It has no reply.
     Uploaded(Lsn),
-    Flushed(PeerFlushed),
-    /// The message of a [`super::Forward`].
+    /// Ignored. A client of version 0.5.0 relays it from a replica of that version during an upgrade.
     Forwarded(Bytes),
     /// An administrator declares that nothing above this LSN was committed. Answered like `GetState`.
     ResetWitness(Lsn),
@@ -121,8 +119,6 @@ pub struct Elected {
     pub writer: WriterId,
     pub candidacy: Candidacy,
     pub history: TermHistory,
-    /// Optional. They confirm the election to a replica that cannot reach the voters.
-    pub signed_votes: Vec<Bytes>,
 }
 
 /// Adds `data` at `lsn`, answered by [`super::ReplyBody::Flushed`]. With empty `data` it only
@@ -147,7 +143,7 @@ pub struct Subscribe {
     pub term: Term,
     /// Makes the replica a standby, which sends bytes only from memory and while the timeline commits
     /// at most this many per second. Otherwise it skips them and sends a notice: an empty message
-    /// at its `commit_lsn`. Version 0.2.0 ignores it.
+    /// at its `commit_lsn`.
     pub max_copy_rate: Option<u32>,
     /// Takes no lease, and needs only the right to read. The stream sends a notice instead of any
     /// bytes that are not in memory or exceed the credit, and an empty message when a seal starts.
@@ -171,27 +167,6 @@ pub struct Fetch {
     pub end_lsn: Lsn,
     /// Zero asks for the state alone.
     pub max_bytes: u32,
-    /// The sender needs only a checksum of the bytes below this LSN. Version 0.4.0 ignores it.
-    pub held_lsn: Lsn,
-}
-
-/// Tells a peer that the sender has acknowledged the log of `term` up to the end of `checksum`. It
-/// has no reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PeerFlushed {
-    pub membership_version: MembershipVersion,
-    pub term: Term,
-    /// Covers the bytes since the sender's previous message.
-    pub checksum: RangeChecksum,
-}
-
-/// The states of a running CRC-32C before and after the log's bytes from `start_lsn` to `end_lsn`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RangeChecksum {
-    pub start_lsn: Lsn,
-    pub end_lsn: Lsn,
-    pub start_checksum: u32,
-    pub end_checksum: u32,
 }
 
 /// Asks for the upload lease at `epoch`. Answered by [`super::ReplyBody::Lease`].
@@ -204,8 +179,8 @@ pub struct LeaseRequest {
     pub is_probe: bool,
     /// A quorum has granted `epoch` to the candidate before.
     pub is_renewal: bool,
-    /// The candidate's process. Version 0.1.0 sends none.
-    pub incarnation: Option<Incarnation>,
+    /// The candidate's process.
+    pub incarnation: Incarnation,
 }
 
 /// Identifies the request that a refusal answers.
@@ -240,7 +215,6 @@ impl RequestBody {
             | Self::Credit(_)
             | Self::Recover(_)
             | Self::Lease(_)
-            | Self::Flushed(_)
             | Self::Forwarded(_)
             | Self::Uploaded(_) => RequestTag::Other,
         }

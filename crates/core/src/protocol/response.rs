@@ -19,7 +19,7 @@ pub enum Response {
     Generations(Vec<(NodeId, Generation)>),
     /// Sent on an idle session and at least once a second, while the disk accepts writes.
     Heartbeat(Heartbeat),
-    /// Sent to other log nodes about once a second. Version 0.2.0 sends none.
+    /// Sent to other log nodes about once a second.
     PeerStatus(Box<PeerStatus>),
     /// Sent only to a client that has asked for it.
     Credit(super::AppendCredit),
@@ -45,16 +45,14 @@ pub struct Heartbeat {
     pub load: NodeLoad,
     /// The node is about to exit: consumers move their streams, and peers may take its leases.
     pub is_draining: bool,
-    /// The sender's process. Version 0.1.0 sends none.
-    pub incarnation: Option<Incarnation>,
+    /// The sender's process.
+    pub incarnation: Incarnation,
     /// The node has restarted and may lack recent appends, so other sources are preferable.
     pub is_recovering: bool,
     /// Until the next reply, heartbeats come only every [`crate::timeouts::MAX_HEARTBEAT_INTERVAL`].
     pub is_idle: bool,
     /// Sent to peers, while the node's uploads succeed but segments wait for their turn.
     pub upload_limit: Option<UploadLimit>,
-    /// Tells a peer that the node sends and accepts [`super::PeerFlushed`]. Version 0.4.0 does not.
-    pub accepts_flushed: bool,
 }
 
 /// What a log node tells a peer, so that they agree on whom to exclude and to admit.
@@ -64,10 +62,8 @@ pub struct PeerStatus {
     pub stored_generation: Generation,
     pub responsive_nodes: Vec<NodeId>,
     pub silent_nodes: Vec<NodeId>,
-    /// Disconnected or overdue, but not yet silent. Version 0.3.0 sends none.
+    /// Disconnected or overdue, but not yet silent.
     pub suspect_nodes: Vec<NodeId>,
-    /// Verifies the sender's [`ReplicaState::signed_vote`]. Version 0.4.0 sends none.
-    pub vote_key: Bytes,
 }
 
 /// How much backlog a lease holder can store in time.
@@ -92,15 +88,6 @@ pub enum ReplyBody {
     Fetched(Box<Fetched>),
     Lease(LeaseReply),
     Refused(Box<Refused>),
-    Forward(Forward),
-}
-
-/// Asks a consumer or writer to send `message` to `peer`, which the replica cannot reach, as
-/// [`super::RequestBody::Forwarded`]. Version 0.4.0 ignores it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Forward {
-    pub peer: NodeId,
-    pub message: Bytes,
 }
 
 impl ReplyBody {
@@ -153,9 +140,9 @@ pub struct ReplicaState {
     pub promise: TermPromise,
     /// The highest promise to a [`super::Candidacy::Open`] candidate.
     pub writer_promise: TermPromise,
-    /// See [`crate::rules::Acceptor::opened_term`]. Version 0.4.0 sends none.
+    /// See [`crate::rules::Acceptor::opened_term`].
     #[serde(skip)]
-    pub opened_term: Option<Term>,
+    pub opened_term: Term,
     /// The highest LSN known to be committed, applied, uploaded or checkpointed anywhere. It may
     /// exceed the replica's log. A log that ends below it has lost data.
     pub witnessed_lsn: Lsn,
@@ -174,12 +161,9 @@ pub struct ReplicaState {
     pub exclusion: Option<Exclusion>,
     /// The last exclusion for which the replica has taken over its partner's promises and log.
     pub takeover: Option<Exclusion>,
-    /// The catalog version that an external consumer's claim reflects. Version 0.4.0 sends none.
+    /// The catalog version that an external consumer's claim reflects.
     #[serde(skip)]
     pub catalog_version: Option<u64>,
-    /// In a vote, its opaque form for [`super::Elected::signed_votes`]. Version 0.4.0 sends none.
-    #[serde(skip)]
-    pub signed_vote: Bytes,
 }
 
 impl ReplicaState {
@@ -227,8 +211,6 @@ pub struct Fetched {
     pub state: ReplicaState,
     pub lsn: Lsn,
     pub data: Bytes,
-    /// Replaces the requested bytes below [`super::Fetch::held_lsn`], and ends at `lsn`.
-    pub checksum: Option<super::RangeChecksum>,
 }
 
 /// The answer to a [`super::LeaseRequest`]. With `request_id` 0, it only announces a stored segment.
@@ -238,7 +220,7 @@ pub struct LeaseReply {
     pub is_granted: bool,
     pub promise: LeasePromise,
     pub uploaded_lsn: Lsn,
-    /// Segments above `uploaded_lsn` that are stored. Version 0.3.0 sends none.
+    /// Segments above `uploaded_lsn` that are stored.
     pub stored_segments: Vec<SegmentIndex>,
 }
 

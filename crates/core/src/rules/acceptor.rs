@@ -29,8 +29,8 @@ impl From<StaleTerm> for Refusal {
 /// The consensus state of a replica, without the log's bytes.
 ///
 /// Invariants: the bytes below `end_lsn` are a prefix of the log that `history` describes,
-/// `confirmed_lsn <= commit_lsn <= end_lsn`, and `history.get_term() <= promise.term`. The caller
-/// makes every change except those of the first two durable before it replies.
+/// `commit_lsn <= end_lsn`, and `history.get_term() <= promise.term`. The caller
+/// makes every change except that of `commit_lsn` durable before it replies.
 ///
 /// A writer is open once a quorum follows it or all members have voted. Its term is then at most
 /// the `opened_term` of some member of every quorum, or the `writer_promise` of every verified member.
@@ -43,15 +43,12 @@ pub struct Acceptor {
     pub opened_term: Term,
     pub history: TermHistory,
     pub commit_lsn: Lsn,
-    /// The part of `commit_lsn` that does not rest on a writer's word alone.
-    #[serde(skip)]
-    pub confirmed_lsn: Lsn,
     /// Recovered from the log itself, so that an append writes no metadata.
     #[serde(skip)]
     pub end_lsn: Lsn,
 }
 
-/// Returns an upper bound on [`Acceptor::opened_term`], which version 0.4.0 neither stores nor sends.
+/// Returns an upper bound on [`Acceptor::opened_term`], which version 0.4.0 does not store.
 pub fn estimate_opened_term(writer_promise: TermPromise, history: &TermHistory) -> Term {
     writer_promise.term.min(history.get_term())
 }
@@ -65,7 +62,6 @@ impl Acceptor {
             opened_term: Term(0),
             history: TermHistory::default(),
             commit_lsn: start_lsn,
-            confirmed_lsn: start_lsn,
             end_lsn: start_lsn,
         }
     }
@@ -130,7 +126,7 @@ impl Acceptor {
     }
 
     /// Switches to the log that `history` describes, and lowers `end_lsn` to the prefix that the
-    /// two logs share. An unconfirmed commit may be false, and so proves no match.
+    /// two logs share.
     ///
     /// `history` may be below the promised term: the replica then holds a log that was really
     /// elected and acknowledges none of it, which cannot complete a commit.
@@ -138,24 +134,10 @@ impl Acceptor {
         if history.get_term() != self.history.get_term() {
             self.end_lsn = self
                 .history
-                .find_match_lsn(self.confirmed_lsn, self.end_lsn, history);
-            self.commit_lsn = self.commit_lsn.min(self.end_lsn);
+                .find_match_lsn(self.commit_lsn, self.end_lsn, history);
             self.history = history.clone();
             self.raise_promises(history.get_term(), TermPromise::default());
         }
-    }
-
-    /// Switches to the log of `donor`. If this replica has voted for the loser of that term, the
-    /// loser could otherwise announce the term here as one that is already confirmed.
-    pub fn follow_donor(&mut self, donor: &ReplicaState) {
-        let term = donor.history.get_term();
-        if term != self.history.get_term()
-            && term == self.promise.term
-            && self.promise != donor.promise
-        {
-            self.promise.writer = None;
-        }
-        self.adopt_history(&donor.history);
     }
 
     /// Takes over promises that this replica may have made and lost. It cannot know to whom it
@@ -172,8 +154,7 @@ impl Acceptor {
     /// Takes over the promised term of `peer`, and the last opening that was followed. A mere vote
     /// is not copied: its opening may have failed, and would then fence a later writer.
     pub fn copy_promises(&mut self, peer: &ReplicaState) {
-        let term = (peer.opened_term)
-            .unwrap_or_else(|| estimate_opened_term(peer.writer_promise, &peer.history));
+        let term = peer.opened_term;
         let writer = (peer.writer_promise.writer).filter(|_| term == peer.writer_promise.term);
         self.raise_promises(peer.promise.term, TermPromise { term, writer });
         self.opened_term = self.opened_term.max(term);
@@ -208,18 +189,10 @@ impl Acceptor {
         }
     }
 
-    /// Learns that a second replica of this log calls `commit_lsn` committed. Every election hears
-    /// one of the two, and is not confirmed below their commits.
-    pub fn confirm_commit(&mut self, commit_lsn: Lsn) {
-        self.confirm_commit_with_history(commit_lsn, Lsn(u64::MAX));
-    }
-
-    /// Like [`Self::confirm_commit`], but keeps the term of the byte before `history_lsn`. Pruning
+    /// Drops the terms of committed bytes, but keeps that of the byte before `history_lsn`. Pruning
     /// may be delayed arbitrarily: more entries only let more logs match.
-    pub fn confirm_commit_with_history(&mut self, commit_lsn: Lsn, history_lsn: Lsn) {
-        self.confirmed_lsn = self.confirmed_lsn.max(commit_lsn.min(self.commit_lsn));
-        self.history
-            .prune_entries(self.confirmed_lsn.min(history_lsn));
+    pub fn prune_history(&mut self, history_lsn: Lsn) {
+        self.history.prune_entries(self.commit_lsn.min(history_lsn));
     }
 
     /// Returns whether the log, or the log that its term adopted, extends past `commit_lsn`.

@@ -4,7 +4,6 @@
 mod acceptor;
 mod commit;
 mod disk_budget;
-mod election;
 mod exclusion;
 mod lease;
 mod readmission;
@@ -18,7 +17,6 @@ pub use disk_budget::{
     compute_min_offload_bytes, compute_quiet_allowance, compute_reconciliation_allowance,
     compute_retention_allowance, compute_uncommitted_allowance, is_within_fair_share,
 };
-pub use election::{confirm_election, find_followed_history, is_promised};
 pub use exclusion::{Exclusion, Takeover};
 pub use lease::{HolderStatus, LeaseGrantor};
 pub use readmission::Readmission;

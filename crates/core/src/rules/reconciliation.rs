@@ -193,15 +193,6 @@ impl Reconciliation {
         self.get_answer(peer).is_some()
     }
 
-    /// Returns whether the other peers' answers would not suffice without that of `peer`.
-    pub fn is_answer_required(&self, peer: NodeId) -> bool {
-        let mut others = self.clone();
-        if let Some(index) = self.membership.find_index(peer) {
-            others.answers[index] = None;
-        }
-        !others.has_enough_answers()
-    }
-
     /// Returns whether a verified peer has answered.
     pub fn has_verified_answer(&self) -> bool {
         (self.answers.iter().flatten()).any(|answer| answer.is_verified)
@@ -254,18 +245,6 @@ impl Reconciliation {
             .min_by_key(get_term)
             .or(answers.max_by_key(get_term))
             .map(|answer| answer.writer_promise)
-    }
-
-    /// Returns up to where the log of `acceptor` must have the content of `peer`, with which a lost or
-    /// replaced disk may have formed a quorum. The bytes of another term may differ in any case.
-    ///
-    /// A term that the peers have elected after their answers proves no content of the bytes that it adopts.
-    pub fn find_shared_lsn(&self, acceptor: &Acceptor, peer: NodeId) -> Option<Lsn> {
-        let position = self.get_answer(peer)?.position;
-        let (term, history) = (position.last_log_term, &acceptor.history);
-        let is_superseded = term < history.get_term() && term == self.get_target().last_log_term;
-        (term == history.get_term() || is_superseded)
-            .then(|| history.limit_commit(term, position.end_lsn.min(acceptor.end_lsn)))
     }
 
     fn get_answer(&self, peer: NodeId) -> Option<Answer> {

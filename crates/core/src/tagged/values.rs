@@ -6,7 +6,7 @@ use prost::encoding::encode_varint;
 
 use super::{DecodeError, Field, Payload, Value, WireType, take_field, take_packed};
 use crate::progress::{LeasePromise, NodeRole};
-use crate::protocol::{RangeChecksum, TermPromise};
+use crate::protocol::TermPromise;
 use crate::rules::{Acceptor, Exclusion, UnverifiedCause};
 use crate::storage::TailId;
 use crate::{
@@ -21,11 +21,10 @@ define_message!(TermPromise { term = 1, writer = 2 });
 define_message!(LeasePromise { epoch = 1, holder = 2 });
 define_message!(Exclusion { node = 1, generation = 2, partner = 3 });
 define_message!(TailId { generation = 1, boot_count = 2, sequence = 3 });
-define_message!(RangeChecksum { start_lsn = 1, end_lsn = 2, start_checksum = 3, end_checksum = 4 });
 define_message!(Range<Lsn> { start = 1, end = 2 });
 define_message!(
     Acceptor { promise = 1, writer_promise = 2, history = 3, commit_lsn = 4 }
-    unstored { opened_term, confirmed_lsn, end_lsn }
+    unstored { opened_term,  end_lsn }
 );
 define_enumeration!(NodeRole { LogNode = 0, PageServer = 1 });
 define_enumeration!(UnverifiedCause { DiskUnverified = 0, Joining = 1, Rebooted = 2, Torn = 3 });

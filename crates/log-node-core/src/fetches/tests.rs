@@ -60,7 +60,7 @@ impl LaggingNode {
             node.handle_link_event(NOW, peer, LinkEvent::Responses(vec![generations]));
         }
         node.replicas.update_all(|replica| {
-            replica.learn_peer_progress(&mut node.context, NodeId(1), progress);
+            replica.learn_peer_progress(&mut node.context, progress);
         });
         let mut lagging = Self {
             node,
@@ -103,7 +103,6 @@ impl LaggingNode {
             let lag_bytes = self.peer_state.progress.flush_lsn - fetch.end_lsn;
             let byte_count = lag_bytes.min(fetch.max_bytes.into());
             let body = ReplyBody::Fetched(Box::new(Fetched {
-                checksum: None,
                 state: self.peer_state.clone(),
                 lsn: fetch.end_lsn,
                 data: CHUNK[..byte_count as usize].into(),

@@ -13,7 +13,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use walbroker_core::protocol::RangeChecksum;
 use walbroker_core::rules::select_usable_tails;
 use walbroker_core::storage::{MAX_PUT_DELAY, TailId, TailListing};
 use walbroker_core::{Instant, Lsn, TimelineId};
@@ -342,7 +341,6 @@ impl LogNode {
         tail: TailId,
         is_stored: bool,
         unreadable_indexes: &[usize],
-        checksums: &[RangeChecksum],
     ) {
         let (now, offloader) = (self.context.now, &mut self.offloader);
         let Some(TailWrite {
@@ -356,13 +354,12 @@ impl LogNode {
         let is_complete = is_stored && unreadable_indexes.is_empty();
         match source {
             TailSource::Disk { is_progress } => {
-                for (index, (timeline, extent)) in extents.iter().enumerate() {
+                for (timeline, extent) in &extents {
                     (offloader.pending).finish_write(
                         &mut self.context,
                         *timeline,
                         extent,
                         is_stored,
-                        checksums.get(index).copied(),
                     );
                     offloader.offloading_bytes -= extent.get_byte_count();
                 }

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use walbroker_core::protocol::RangeChecksum;
 use walbroker_core::{Lsn, TimelineId};
 
 use super::MAX_WRITE_COUNT;
@@ -21,8 +20,6 @@ struct PendingExtent {
     extent: TailExtent,
     /// The node's tail table then counts the extent, so that its object is audited and kept.
     is_stored: bool,
-    /// Covers the whole extent, and goes to the replica with its first prefix.
-    checksum: Option<RangeChecksum>,
 }
 
 /// The pending extents of each timeline, in ascending order.
@@ -47,7 +44,6 @@ impl PendingExtents {
         (self.0.entry(timeline).or_default()).push_back(PendingExtent {
             extent,
             is_stored: false,
-            checksum: None,
         });
     }
 
@@ -58,7 +54,6 @@ impl PendingExtents {
         timeline: TimelineId,
         extent: &TailExtent,
         is_stored: bool,
-        checksum: Option<RangeChecksum>,
     ) {
         if let Some(queue) = self.0.get_mut(&timeline)
             && let Some(index) = queue
@@ -66,7 +61,7 @@ impl PendingExtents {
                 .position(|pending| pending.extent.tail == extent.tail)
         {
             if is_stored {
-                (queue[index].is_stored, queue[index].checksum) = (true, checksum);
+                queue[index].is_stored = true;
                 context.tails.add_extent(extent);
             } else {
                 for pending in queue.drain(index..).filter(|pending| pending.is_stored) {
@@ -85,9 +80,8 @@ impl LogNode {
             while let Some(PendingExtent {
                 extent,
                 is_stored: true,
-                checksum,
             }) = queue.front_mut()
-                && self.apply_extent(timeline, extent, checksum)
+                && self.apply_extent(timeline, extent)
             {
                 queue.pop_front();
             }
@@ -97,12 +91,7 @@ impl LogNode {
     }
 
     /// Gives the replica the prefix of `extent` that it can use now. Returns false if the rest waits.
-    fn apply_extent(
-        &mut self,
-        timeline: TimelineId,
-        extent: &mut TailExtent,
-        checksum: &mut Option<RangeChecksum>,
-    ) -> bool {
+    fn apply_extent(&mut self, timeline: TimelineId, extent: &mut TailExtent) -> bool {
         let context = &self.context;
         let end_lsn = (self.replicas.get_replica(timeline))
             .filter(|_| context.tails.get_state(context.now, extent.tail) == TailState::Stored)
@@ -119,7 +108,7 @@ impl LogNode {
             (extent.offset, extent.range.start) =
                 (extent.offset + prefix.get_byte_count(), end_lsn);
             self.update_replica(timeline, |replica, context| {
-                replica.add_extent(context, prefix.clone(), checksum.take())
+                replica.add_extent(context, prefix.clone())
             });
             self.context.release_extent(&prefix);
         }

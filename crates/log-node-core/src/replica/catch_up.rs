@@ -24,7 +24,9 @@ impl Replica {
             return self.stop_catch_up(context);
         }
         match &self.catch_up {
-            Some(catch_up) if catch_up.has_fetch_failed(context) => self.fail_fetch(context),
+            Some(catch_up) if catch_up.has_fetch_failed(context) => {
+                self.finish_attempt(context, false)
+            }
             Some(catch_up) if catch_up.is_deferred() && self.is_deferrable(context) => {}
             Some(catch_up) if !catch_up.is_deferred() && !catch_up.is_retry_due(context.now) => {}
             None if !self.is_log_unsettled(context) && self.is_takeover_postponed(context) => {
@@ -95,25 +97,30 @@ impl Replica {
     }
 
     fn build_fetch(&self, context: &Context, donor: NodeId) -> Fetch {
-        let end_lsn = self.find_fetch_lsn(donor);
-        // The tail of a single peer may be one that this replica's limits have refused.
-        let acknowledged_lsn =
-            (self.spec.membership).get_quorum_value(|node| self.quorum.get_flush_lsn(node));
-        let available_bytes = match self.is_copy_paused(context) {
-            true => 0,
-            false => self.get_available_bytes(context),
+        // A donor that cannot read the bytes refuses, or answers too late. Its state must still count.
+        let needs_state_alone = self
+            .catch_up
+            .as_ref()
+            .is_some_and(|catch_up| catch_up.has_missed())
+            && self
+                .reconciliation
+                .as_ref()
+                .is_some_and(|state| !state.has_answer(donor));
+        let available_bytes = if needs_state_alone || self.is_copy_paused(context) {
+            0
+        } else {
+            self.get_available_bytes(context)
         };
-        let max_bytes = (self.get_lag_bytes().saturating_add(FETCH_SLACK_BYTES))
-            .max(acknowledged_lsn - self.acceptor.end_lsn)
+        let max_bytes = self
+            .get_lag_bytes()
+            .saturating_add(FETCH_SLACK_BYTES)
             .min(available_bytes)
-            .saturating_add(self.acceptor.end_lsn - end_lsn)
             .min(MAX_CHUNK_BYTES as u64);
         Fetch {
             history: self.acceptor.history.clone(),
-            commit_lsn: self.acceptor.confirmed_lsn,
-            end_lsn,
+            commit_lsn: self.acceptor.commit_lsn,
+            end_lsn: self.acceptor.end_lsn,
             max_bytes: max_bytes as u32,
-            held_lsn: self.find_held_lsn(donor),
         }
     }
 
@@ -127,51 +134,35 @@ impl Replica {
         if !self.spec.membership.contains(donor) {
             return;
         }
-        let Fetched {
-            state,
-            lsn,
-            data,
-            checksum,
-        } = fetched;
-        let get_progress = |it: &Self| {
-            (
-                it.log.get_version(),
-                it.acceptor.end_lsn,
-                it.get_peer_matched_lsn(donor),
-                it.find_copy_matched_lsn(donor),
-            )
-        };
-        let before = get_progress(self);
+        let Fetched { state, lsn, data } = fetched;
+        let before = (self.log.get_version(), self.acceptor.end_lsn);
         context.needs_catalog |= state.membership_version > self.spec.membership.version;
         self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
-        self.record_acknowledged_state(context, donor, &state);
-        self.learn_peer_progress(context, donor, &state.progress);
+        self.learn_peer_progress(context, &state.progress);
         self.inherit_stream_claim(&state);
         self.discard_refuted_answers(context, &state);
-        let is_contradicted = self.check_confirmed_bytes(context, &state.history).is_err();
+        let is_contradicted = self.check_committed_bytes(&state.history).is_err();
+        if is_contradicted {
+            self.raise_alarm(context, Alarm::LogLost);
+        }
         let is_accepted = !is_contradicted && self.accept_donor(context, donor, &state);
         let is_detaching = is_accepted
             && !self.detach_for_adoption(context, &state.history, Some(&state.progress));
         if is_accepted && !is_detaching {
             self.adopt_donor_log(context, &state);
-            if let Some(checksum) = checksum {
-                let member = self.quorum.get_member_mut(&self.spec.membership, donor);
-                (member.content).add_checksum(state.history.get_term(), checksum);
+            if lsn <= self.acceptor.end_lsn {
+                // Bytes that the disk budget refuses count as a miss, and are fetched again.
+                self.extend_log(context, lsn, data).ok();
             }
-            self.merge_fetched_bytes(context, (donor, &state), lsn, data);
             self.close_gap(context);
-            self.review_commit(context);
             self.learn_held_commit(
                 state.progress.term,
                 state.progress.commit_lsn.max(state.history.get_base_lsn()),
             );
-            self.learn_reported_commit(context, donor, &state.progress);
         }
-        let has_advanced = before != get_progress(self);
+        let has_advanced = before != (self.log.get_version(), self.acceptor.end_lsn);
         if has_advanced {
             self.acknowledge_log(context);
-        } else {
-            self.reschedule_comparison(donor, 0);
         }
         self.complete_reconciliation(context);
         self.advance_takeover(context, donor, &state);
@@ -180,15 +171,7 @@ impl Replica {
         if let Some(catch_up) = self.get_fetch_from(donor) {
             catch_up.record_donor_end(state.progress.flush_lsn);
             self.finish_attempt(context, has_advanced);
-            self.request_peer_copy(context, donor, &state);
-            // An election proves no content.
-            let awaits_comparison =
-                self.acceptor.commit_lsn < self.quorum.proven_lsn && !self.has_incomplete_seal();
-            if self.is_log_unsettled(context)
-                && !is_contradicted
-                && !is_detaching
-                && !awaits_comparison
-            {
+            if self.is_log_unsettled(context) && !is_contradicted && !is_detaching {
                 self.start_due_tail_recovery(context, &state);
             }
         }
@@ -200,11 +183,8 @@ impl Replica {
         peer: NodeId,
         refused: &Refused,
     ) {
-        if refused.tag == RequestTag::GetState {
-            self.handle_peer_state(context, peer, None);
-        }
         if refused.tag == RequestTag::Fetch && self.get_fetch_from(peer).is_some() {
-            self.fail_fetch(context);
+            self.finish_attempt(context, false);
         }
     }
 
@@ -252,7 +232,6 @@ impl Replica {
         !self.is_verified()
             || acceptor.end_lsn < self.get_announced_lsn()
             || acceptor.commit_lsn < self.overdue.lsn
-            || self.lacks_checksum()
             || acceptor.history.get_term() < self.overdue.term
             || ((acceptor.has_uncommitted_tail() || self.has_incomplete_seal()) && is_abandoned())
     }
@@ -287,10 +266,7 @@ impl Replica {
             }
             catch_up.record_peer_grant(context.now, state.grant_remaining_millis);
         }
-        // A donor with a prefix of the same log changes nothing but the comparison of contents.
-        let is_accepted = reconciliation.accepts_donor(&self.acceptor, state)
-            || (reconciliation.is_complete(&self.acceptor)
-                && state.history.get_term() == self.acceptor.history.get_term());
+        let is_accepted = reconciliation.accepts_donor(&self.acceptor, state);
         if reconciliation.has_enough_answers() && !previous.has_enough_answers() {
             let expiry = (self.catch_up.as_ref()).and_then(|state| state.get_peer_grant_expiry());
             self.uploader.restart_grantor(context, expiry);
@@ -313,21 +289,15 @@ impl Replica {
     }
 
     fn adopt_donor_log(&mut self, context: &mut Context, state: &ReplicaState) {
-        self.update_acceptor(context, |acceptor| acceptor.follow_donor(state));
+        self.update_acceptor(context, |acceptor| acceptor.adopt_history(&state.history));
         // What the donor has trimmed is committed, uploaded and checkpointed.
         let lsn = state.progress.start_lsn;
-        if !self.has_diverged_peer() {
-            self.accept_trimmed_content(context, lsn);
-        }
-        if self.quorum.matched_lsn < lsn {
+        if self.acceptor.end_lsn < lsn {
             self.learn_commit(state.progress.term, lsn);
             if (self.detachment.is_none() && self.is_awaiting_comparison(context, &state.progress))
                 || !self.detach_for_catch_up(context, lsn)
             {
                 return self.queue_comparison(context);
-            }
-            if lsn <= self.acceptor.end_lsn {
-                return self.discard_diverged_prefix(context, lsn);
             }
             self.reset_log(context, lsn);
             self.log.record_when_durable(
@@ -346,34 +316,6 @@ impl Replica {
         };
         if reconciliation.is_complete(&self.acceptor) && !self.has_tail(context, TailState::Suspect)
         {
-            // The lost disk may have served either content, and this copy would complete a quorum.
-            let needs_one_content =
-                (self.catch_up.as_ref()).is_some_and(|it| !it.is_divergence_accepted);
-            if needs_one_content && self.has_diverged_copy() {
-                return self.raise_alarm(context, Alarm::SegmentMismatch);
-            }
-            // A peer that stops before the comparison is awaited like one that stops before its answer.
-            let iter_awaited_peers = || {
-                (self.spec.membership.iter_peers(context.node)).filter(|&peer| {
-                    self.has_uncompared_copy(peer) && reconciliation.is_answer_required(peer)
-                })
-            };
-            if iter_awaited_peers().any(|peer| !context.is_peer_alive(peer)) {
-                return;
-            }
-            // A slow disk of either replica can delay the comparison beyond any number of answers.
-            let is_awaiting_peer = needs_one_content && iter_awaited_peers().next().is_some();
-            // A donor's uncommitted bytes may differ from those that another peer has committed.
-            let matched_lsn = self.quorum.matched_lsn;
-            let mut peers = self.spec.membership.iter_peers(context.node);
-            let needs_comparison = matched_lsn
-                < (self.quorum.proven_lsn).min(reconciliation.get_witnessed_lsn())
-                || peers.any(|peer| self.has_uncompared_copy(peer));
-            let is_postponed = needs_comparison
-                && (self.catch_up.as_mut()).is_some_and(|it| it.postpone_verification(matched_lsn));
-            if is_postponed || is_awaiting_peer {
-                return;
-            }
             let promise = reconciliation.find_unanimous_promise();
             if self.request_store_check(context) {
                 return;
@@ -381,7 +323,7 @@ impl Replica {
             if let Some(promise) = promise {
                 self.acceptor.raise_promises(promise.term, promise);
             }
-            (self.reconciliation, self.quorum.copied_lsn) = (None, None);
+            self.reconciliation = None;
             self.request_review();
             self.clear_alarm(Alarm::LogLost);
             let writer = (self.catch_up.as_mut()).and_then(|state| state.refused_writer.take());
@@ -420,17 +362,9 @@ impl Replica {
         }
     }
 
-    /// Ends a fetch that was refused or has timed out.
-    fn fail_fetch(&mut self, context: &mut Context) {
-        if let Some(donor) = self.catch_up.as_ref().and_then(|it| it.get_donor()) {
-            self.reschedule_comparison(donor, self.get_lag_bytes());
-        }
-        self.finish_attempt(context, false);
-    }
-
     fn finish_attempt(&mut self, context: &mut Context, has_advanced: bool) {
         let needs_other_answers = match &self.reconciliation {
-            Some(it) => !it.has_enough_answers() || it.is_complete(&self.acceptor),
+            Some(reconciliation) => !reconciliation.has_enough_answers(),
             None => self.find_due_takeover(context).is_some(),
         };
         let end_lsn = self.acceptor.end_lsn;

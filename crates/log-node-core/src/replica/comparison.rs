@@ -160,19 +160,15 @@ impl Replica {
     pub(super) fn clear_resolved_mismatch(&mut self) {
         if !self.uploader.has_mismatch(self.spec.segment_size)
             && self.find_mismatched_segment().is_none()
-            && !self.has_diverged_peer()
         {
             self.clear_alarm(Alarm::SegmentMismatch);
         }
     }
 
-    /// Stores `confirmed_lsn` once it covers another segment. After a crash, catch-up would otherwise
+    /// Stores `commit_lsn` once it covers another segment. After a crash, catch-up would otherwise
     /// truncate that segment as uncommitted if the donor's history no longer reaches it.
-    pub(super) fn save_confirmed_segments(&mut self, context: &mut Context) {
-        let lsn = self
-            .spec
-            .segment_size
-            .round_down(self.acceptor.confirmed_lsn);
+    pub(super) fn save_committed_segments(&mut self, context: &mut Context) {
+        let lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
         if lsn > self.comparisons.saved_lsn.max(self.log.get_start_lsn()) {
             self.comparisons.saved_lsn = lsn;
             self.log.save_metadata(context);
@@ -216,7 +212,6 @@ impl Replica {
         unconfirmed_version: Option<u64>,
     ) {
         let plan = self.plan_read(self.spec.segment_size.get_range(segment));
-        let is_withheld = unconfirmed_version.is_some() || self.has_withheld_bytes(&plan.range);
         let active = ActiveComparison {
             resumption_count: context.store.resumption_count,
             unconfirmed_version,
@@ -227,7 +222,6 @@ impl Replica {
             plan,
             segment,
             may_delegate,
-            is_withheld,
         });
     }
 
@@ -249,10 +243,6 @@ impl Replica {
             pending.cursor = pending.cursor.min(segment);
             if segment == next_segment {
                 self.record_comparison_failure(context, outcome);
-                let range = segment_size.get_range(segment);
-                if outcome == UploadOutcome::Superseded && self.has_withheld_bytes(&range) {
-                    self.discard_diverged_prefix(context, range.end);
-                }
             }
             return;
         }

@@ -66,7 +66,7 @@ impl Replica {
         let own = &self.acceptor;
         let [start_lsn, end_lsn] = [
             own.history
-                .find_match_lsn(own.confirmed_lsn, own.end_lsn, history),
+                .find_match_lsn(own.commit_lsn, own.end_lsn, history),
             self.log.get_flush_lsn().min(history.get_base_lsn()),
         ]
         .map(|lsn| self.spec.segment_size.round_down(lsn));
@@ -206,7 +206,7 @@ impl Replica {
             compared_lsn: match self.get_withheld_range() {
                 _ if precedes_truncation => range.start,
                 Some(withheld) => withheld.start,
-                None => self.quorum.matched_lsn,
+                None => range.end,
             },
             history: self.acceptor.history.clone(),
             catalog_version: context.catalog_version,

@@ -11,7 +11,7 @@ use walbroker_core::rules::{
 };
 use walbroker_core::{LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
 
-use super::{CommitEvidence, CommitQuorum, Replica, SegmentComparisons, Witness};
+use super::{Replica, SegmentComparisons, Witness};
 use crate::Action;
 use crate::context::Context;
 use crate::disk_queue::Output;
@@ -74,27 +74,25 @@ impl Replica {
             extents,
             ..
         } = metadata;
-        let log = Log::new(
-            context,
-            index,
-            &spec,
-            stored_range,
-            extents,
-            metadata.offloaded_checksum,
-        );
+        let log = Log::new(context, index, &spec, stored_range, extents);
         acceptor.end_lsn = log.get_flush_lsn();
         // A damaged disk can hold fewer bytes than were committed.
         acceptor.commit_lsn = acceptor
             .commit_lsn
             .clamp(log.get_start_lsn(), acceptor.end_lsn);
-        acceptor.confirmed_lsn = (metadata.confirmed_lsn.unwrap_or(acceptor.commit_lsn))
-            .clamp(log.get_start_lsn(), acceptor.commit_lsn);
         acceptor.opened_term = (metadata.opened_term)
             .unwrap_or_else(|| estimate_opened_term(acceptor.writer_promise, &acceptor.history));
+        // Version 0.5.0 witnessed a writer's claim before it believed it. Peers repeat a true one.
+        let is_claim = metadata.evidence.is_some() && metadata.witnessed_lsn <= acceptor.end_lsn;
+        let witnessed_lsn = if is_claim {
+            acceptor.commit_lsn
+        } else {
+            metadata.witnessed_lsn
+        };
         context.replica_count += 1;
         context.exclusion.count_shared_timeline(&spec.membership, 1);
 
-        let mut replica = Self {
+        let replica = Self {
             spec,
             consumer_node: None,
             reconciliation: metadata
@@ -109,10 +107,8 @@ impl Replica {
             page_durable_lsn: metadata.page_durable_lsn,
             witnessed: Witness {
                 term: acceptor.history.get_term(),
-                lsn: metadata.witnessed_lsn,
+                lsn: witnessed_lsn,
             },
-            evidence: (metadata.evidence).unwrap_or(CommitEvidence::new(metadata.witnessed_lsn)),
-            quorum: CommitQuorum::new(&acceptor, metadata.uncompared_lsn),
             overdue: Witness::default(),
             needs_review: true,
             acceptor,
@@ -121,16 +117,12 @@ impl Replica {
             reserved_bytes: 0,
             charged_gap_bytes: 0,
             last_writer_time: context.now,
-            election: None,
-            early_answers: None,
             peer_promised_term: Default::default(),
             gap: None,
             catch_up: None,
             streams: Streams::new(context.now, metadata.stream_claim),
             uploader: Uploader::new(context, metadata.uploaded_lsn, metadata.lease),
         };
-        // The disk does not record which bytes an interrupted reconciliation has copied.
-        replica.quorum.copied_lsn = metadata.unverified_cause.map(|_| Lsn(0));
         replica.connect_peers(context);
         replica.register_timeline(context);
         replica
@@ -156,12 +148,12 @@ impl Replica {
             stream_claim: self.streams.get_epoch().claim,
             extents: self.log.get_extents().to_vec(),
             takeover: self.get_completed_takeover(),
-            confirmed_lsn: Some(self.acceptor.confirmed_lsn),
-            evidence: Some(self.evidence),
-            uncompared_lsn: Some(self.quorum.matched_lsn),
+            confirmed_lsn: None,
+            evidence: None,
+            uncompared_lsn: None,
             withheld_range: self.get_withheld_range(),
             opened_term: Some(self.acceptor.opened_term),
-            offloaded_checksum: self.log.get_offloaded_checksum(),
+            offloaded_checksum: None,
         })
     }
 
@@ -232,7 +224,6 @@ impl Replica {
         self.log.delete_log(context);
         (self.streams).end_streams(context, timeline, &Refusal::UnknownTimeline);
         self.detach_writer(context);
-        self.take_election(context);
         context.replica_count -= 1;
         (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
         self.stop_catch_up(context);
@@ -243,21 +234,22 @@ impl Replica {
         );
     }
 
-    /// Forgets that anything above `end_lsn` and this replica's own commits was witnessed, and
-    /// lets a rebuild continue with either of two contents.
+    /// Forgets that anything above `end_lsn` and this replica's own commits was witnessed.
     pub(crate) fn reset_witness(&mut self, context: &mut Context, end_lsn: Lsn) {
-        self.witnessed.lsn = (self.witnessed.lsn).min(end_lsn.max(self.acceptor.commit_lsn));
+        if self.alarm == Some(Alarm::LogLost) {
+            // As after a crash, the commit is learned again, now from a log that may have replaced these bytes.
+            self.acceptor.commit_lsn = self.log.get_start_lsn();
+            self.restart_comparisons(context);
+        }
+        self.witnessed.lsn = self
+            .witnessed
+            .lsn
+            .min(end_lsn.max(self.acceptor.commit_lsn));
         self.overdue.lsn = self.overdue.lsn.min(self.witnessed.lsn);
-        self.evidence.discard_above(end_lsn);
-        // The replica may now follow a log that has replaced its confirmed bytes.
-        self.acceptor.confirmed_lsn = self.log.get_start_lsn();
         self.detach_writer(context);
         self.clear_alarm(Alarm::LogLost);
         self.log.save_metadata(context);
         self.restart_reconciliation(context);
-        if let Some(catch_up) = &mut self.catch_up {
-            catch_up.is_divergence_accepted = true;
-        }
     }
 
     /// Treats a damaged disk as intact, if it waits for a member whose disk is declared lost.

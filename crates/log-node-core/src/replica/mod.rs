@@ -2,25 +2,19 @@
 //! [`CatchUp`], [`Streams`] and [`Uploader`].
 
 mod catch_up;
-mod checksums;
-mod commit_evidence;
-mod commit_quorum;
+mod commit;
 mod comparison;
-mod confirmation;
 mod detachment;
 mod disk_budget;
 mod empty_log;
 mod failed_openings;
-mod forwarding;
 mod inspection;
 mod lifecycle;
 mod limits;
 mod progress;
 mod reads;
-mod reload;
 mod replication;
 mod retention;
-mod signed_votes;
 mod silent_writer;
 mod streaming;
 mod tail_recovery;
@@ -29,7 +23,6 @@ mod upload;
 mod withheld_range;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use walbroker_catalog::TimelineSpec;
@@ -38,11 +31,8 @@ use walbroker_core::rules::{Acceptor, Reconciliation, Takeover};
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{Instant, Lsn, NodeId, Term};
 
-pub(super) use self::commit_evidence::CommitEvidence;
-use self::commit_quorum::CommitQuorum;
 use self::comparison::SegmentComparisons;
 pub(super) use self::comparison::{ActiveComparison, MAX_COMPARISON_COUNT};
-use self::confirmation::{EarlyAnswers, PendingElection};
 pub(super) use self::detachment::{ActiveDetachment, MAX_DETACHMENT_BYTES, MAX_DETACHMENT_COUNT};
 pub(super) use self::empty_log::MAX_STORE_CHECK_COUNT;
 pub(super) use self::reads::refuse_read;
@@ -77,8 +67,6 @@ pub(super) struct Replica {
     log: Log,
     page_durable_lsn: Lsn,
     witnessed: Witness,
-    evidence: CommitEvidence,
-    quorum: CommitQuorum,
     /// The part of `witnessed` that should have arrived from the writer by now.
     overdue: Witness,
     /// Something outside the replica has changed that may make a takeover due.
@@ -93,8 +81,6 @@ pub(super) struct Replica {
     reserved_bytes: u64,
     /// What the tenant's rate limit has charged for `gap`, and the writer has not filled since.
     charged_gap_bytes: u64,
-    election: Option<Box<PendingElection>>,
-    early_answers: Option<Box<EarlyAnswers>>,
     /// The highest term that a peer is known to have promised.
     peer_promised_term: Term,
     gap: Option<Box<Gap>>,
@@ -126,7 +112,6 @@ impl Replica {
 
     pub(super) fn handle_synced(&mut self, context: &mut Context) {
         self.log.finish_batch(context, self.acceptor.end_lsn);
-        self.record_own_acknowledgement(context);
         self.serve_committed(context);
     }
 
@@ -136,29 +121,10 @@ impl Replica {
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.expire_tail_recovery(context);
         }
-        self.maintain_election(context);
         self.maintain_catch_up(context);
         self.overdue = self.witnessed;
         self.serve_committed(context);
-        self.request_forwarded_acknowledgements(context);
-        self.request_forwarded_progress(context);
         self.trim_log(context);
-        self.save_confirmed_segments(context);
-    }
-
-    /// Returns whether [`Self::handle_short_timeout`] has become due within the last `tick_gap`.
-    pub(super) fn has_short_timeout(&self, context: &Context, tick_gap: Duration) -> bool {
-        match &self.election {
-            Some(pending) => pending.has_last_answer_expired(context.now, tick_gap),
-            None => self.is_probe_due(context, tick_gap),
-        }
-    }
-
-    pub(super) fn handle_short_timeout(&mut self, context: &mut Context) {
-        match self.election {
-            Some(_) => self.review_election(context),
-            None => self.probe_peers(context),
-        }
     }
 
     pub(super) fn request_review(&mut self) {
@@ -171,8 +137,6 @@ impl Replica {
         let has_task = self.needs_review
             || self.reconciliation.is_some()
             || self.alarm.is_some()
-            || self.election.is_some()
-            || self.early_answers.is_some()
             || self.gap.is_some()
             || self.has_incomplete_seal()
             || self.catch_up.is_some()
@@ -205,8 +169,7 @@ impl Replica {
     }
 
     fn serve_committed(&mut self, context: &mut Context) {
-        self.review_commit(context);
-        self.save_compared_segments(context);
+        self.save_committed_segments(context);
         self.advance_streams(context);
         self.maintain_upload(context);
     }
@@ -221,7 +184,6 @@ impl Replica {
             promise,
             writer_promise,
             opened_term,
-            commit_lsn,
             end_lsn,
             ..
         } = self.acceptor;
@@ -242,13 +204,6 @@ impl Replica {
         }
         if self.acceptor.end_lsn < end_lsn {
             self.log.discard_suffix(context, self.acceptor.end_lsn);
-            self.quorum.discard_suffix(self.acceptor.end_lsn);
-            if self.acceptor.end_lsn < commit_lsn {
-                self.restart_comparisons(context);
-            }
-        }
-        if self.acceptor.history.get_term() > term {
-            self.discard_refuted_claims(context);
         }
         result
     }
@@ -276,15 +231,9 @@ impl Replica {
         }
         self.require_retention(context, byte_count)?;
         bytes::Buf::advance(&mut data, (end_lsn - lsn) as usize);
-        self.append_bytes(context, data);
+        self.acceptor.end_lsn = data_end_lsn;
+        self.log.append_data(context, end_lsn, data);
         Ok(())
-    }
-
-    fn append_bytes(&mut self, context: &mut Context, data: Bytes) {
-        let lsn = self.acceptor.end_lsn;
-        self.acceptor.end_lsn = lsn + data.len() as u64;
-        self.quorum.checksum.add_bytes(&data);
-        self.log.append_data(context, lsn, data);
     }
 
     fn raise_alarm(&mut self, context: &mut Context, alarm: Alarm) {

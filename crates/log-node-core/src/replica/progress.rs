@@ -3,7 +3,7 @@
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{ReplicaState, ReplyBody};
-use walbroker_core::{Instant, Lsn, NodeId, Term};
+use walbroker_core::{Instant, NodeId};
 
 use super::Replica;
 use crate::context::Context;
@@ -37,7 +37,7 @@ impl Replica {
             history: self.acceptor.history.clone(),
             promise: self.acceptor.promise,
             writer_promise: self.acceptor.writer_promise,
-            opened_term: Some(self.acceptor.opened_term),
+            opened_term: self.acceptor.opened_term,
             witnessed_lsn: self.witnessed.lsn,
             stream_epoch: self.streams.get_epoch(),
             external_consumer: match self.spec.consumer {
@@ -48,7 +48,6 @@ impl Replica {
                 .then_some(context.catalog_version.0),
             is_streaming: self.streams.is_leased(),
             is_writer_active: self.get_writer_absence(context).is_none(),
-            signed_vote: Default::default(),
             alarm: self.alarm,
             exclusion: context.find_exclusion(&self.spec.membership),
             takeover: self.get_extended_takeover(context),
@@ -59,22 +58,27 @@ impl Replica {
         }
     }
 
-    /// Merges a peer's progress. Every merge is by maximum, so its age does not matter.
-    pub(crate) fn learn_peer_progress(
+    /// Handles a peer's answer to `GetState`.
+    pub(crate) fn handle_peer_state(
         &mut self,
         context: &mut Context,
         peer: NodeId,
-        progress: &Progress,
+        state: &ReplicaState,
     ) {
-        // A replica that reaches no peer must still trim, or it would fill its node's disk.
-        if progress.term == self.acceptor.history.get_term() && !self.has_diverged_peer() {
-            self.accept_trimmed_content(context, progress.start_lsn);
+        if self.spec.membership.contains(peer) {
+            self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
+            self.review_writer_promise(context, state);
+            self.learn_peer_progress(context, &state.progress);
+            self.learn_proven_commit(context, peer, state);
         }
-        self.learn_reported_commit(context, peer, progress);
+    }
+
+    /// Merges a peer's progress. Every merge is by maximum, so its age does not matter.
+    pub(crate) fn learn_peer_progress(&mut self, context: &mut Context, progress: &Progress) {
+        self.learn_commit(progress.term, progress.commit_lsn);
         self.update_uploader(|uploader, view| uploader.learn_lease(context, view, progress.lease));
         self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
         self.learn_uploaded(context, progress.uploaded_lsn);
-        self.save_confirmed_segments(context);
         self.serve_committed(context);
     }
 
@@ -85,7 +89,6 @@ impl Replica {
         if matches!(self.spec.consumer, ConsumerSpec::Shard(_)) {
             let applied_lsn = progress.commit_lsn.max(progress.page_durable_lsn);
             self.witnessed.lsn = self.witnessed.lsn.max(applied_lsn);
-            self.evidence.record_proof(applied_lsn);
         }
         self.trim_log(context);
     }
@@ -103,16 +106,6 @@ impl Replica {
         statistics.max_upload_wait = statistics
             .max_upload_wait
             .max(self.uploader.get_upload_wait(now));
-    }
-
-    /// Learns that `term` was elected, and that `commit_lsn` was committed in it or earlier.
-    pub(super) fn learn_commit(&mut self, term: Term, commit_lsn: Lsn) {
-        self.witnessed.term = self.witnessed.term.max(term);
-        self.witnessed.lsn = self.witnessed.lsn.max(commit_lsn);
-        // The bytes of a lower term may differ from the committed ones.
-        if term <= self.acceptor.history.get_term() {
-            self.raise_proven_lsn(self.acceptor.history.limit_commit(term, commit_lsn));
-        }
     }
 
     pub(crate) fn build_progress(&self) -> Progress {

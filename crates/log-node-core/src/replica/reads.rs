@@ -6,7 +6,7 @@ use bytes::Bytes;
 use walbroker_core::Lsn;
 use walbroker_core::flow::Account;
 use walbroker_core::protocol::{
-    Fetch, Fetched, MAX_CHUNK_BYTES, RangeChecksum, Read, ReadReply, Refusal, ReplyBody, RequestTag,
+    Fetch, Fetched, MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplyBody, RequestTag,
 };
 
 use super::Replica;
@@ -72,18 +72,12 @@ impl Replica {
             range,
             ReadPurpose::Fetch {
                 log_version: self.log.get_version(),
-                // Another term can make the peer discard the bytes that it holds.
-                held_lsn: match history.get_term() == fetch.history.get_term() {
-                    true => fetch.held_lsn,
-                    false => Lsn(0),
-                },
             },
         );
     }
 
     pub(crate) fn admit_read(&mut self, context: &mut Context, read: PendingRead) {
-        let is_local = matches!(read.purpose, ReadPurpose::Checksum { .. });
-        if !is_local && context.sessions.get_session(read.session).is_none() {
+        if context.sessions.get_session(read.session).is_none() {
             return;
         }
         if let Some(data) = self.log.read_cached(context, read.get_admitted_range()) {
@@ -222,9 +216,6 @@ impl Replica {
     }
 
     fn queue_read(&mut self, context: &mut Context, mut read: PendingRead) {
-        if matches!(read.purpose, ReadPurpose::Checksum { .. }) {
-            return self.handle_checksum_read(context, read.range.start, &[]);
-        }
         let needs_store = self.needs_store(context, read.range.start);
         if let Some(state) = context.sessions.get_session_mut(read.session) {
             let owner = state.role.into();
@@ -256,32 +247,12 @@ impl Replica {
                 };
                 context.send_reply(read.session, read.timeline, ReplyBody::Read(reply));
             }
-            ReadPurpose::Forward { log_version, peer } => {
-                let data = (self.log).select_unchanged_prefix(log_version, read.range.start, &data);
-                // Even an empty checksum acknowledges the bytes before it, which may be truncated.
-                if log_version == self.log.get_version() || !data.is_empty() {
-                    self.forward_acknowledgement(context, &read, peer, &data);
-                }
-            }
-            ReadPurpose::Checksum { log_version } => {
-                let data = (self.log).select_unchanged_prefix(log_version, read.range.start, &data);
-                self.handle_checksum_read(context, read.range.start, &data);
-            }
-            ReadPurpose::Fetch {
-                log_version,
-                held_lsn,
-            } => {
+            ReadPurpose::Fetch { log_version } => {
                 // The bytes that remain belong to the log of the history in the reply. The peer
                 // adopts that history first, and ignores them unless its log then reaches them.
-                let mut data =
-                    (self.log).select_unchanged_prefix(log_version, read.range.start, &data);
-                let held_lsn = match log_version == self.log.get_version() {
-                    true => held_lsn,
-                    false => Lsn(0),
-                };
-                let mut checksum = RangeChecksum::new(read.range.start, 0);
-                let held_bytes = (held_lsn - read.range.start).min(data.len() as u64);
-                checksum.add_bytes(&data.split_to(held_bytes as usize));
+                let data = self
+                    .log
+                    .select_unchanged_prefix(log_version, read.range.start, &data);
                 // A peer with a lost disk must not become verified below the writer's claim, which
                 // may be the only trace of a commit. A later term discards a false claim.
                 let witnessed_lsn = self.get_claimed_commit_lsn();
@@ -289,9 +260,8 @@ impl Replica {
                     state.witnessed_lsn = witnessed_lsn;
                     ReplyBody::Fetched(Box::new(Fetched {
                         state: *state,
-                        lsn: checksum.end_lsn,
+                        lsn: read.range.start,
                         data,
-                        checksum: (held_bytes > 0).then_some(checksum),
                     }))
                 });
             }
@@ -307,10 +277,8 @@ impl Replica {
     }
 
     fn abort_read(&mut self, context: &mut Context, read: &PendingRead, error: String) {
-        match read.purpose {
-            ReadPurpose::Stream(epoch) => self.handle_unsubscribe(context, read.session, epoch),
-            ReadPurpose::Checksum { .. } => self.quorum.is_reading = false,
-            _ => {}
+        if let ReadPurpose::Stream(epoch) = read.purpose {
+            self.handle_unsubscribe(context, read.session, epoch);
         }
         refuse_read(context, read, Refusal::Unavailable(error));
     }
@@ -324,7 +292,6 @@ pub(crate) fn refuse_read(context: &mut Context, read: &PendingRead, refusal: Re
         }
         ReadPurpose::Client { request_id } => RequestTag::Read(request_id),
         ReadPurpose::Fetch { .. } => RequestTag::Fetch,
-        ReadPurpose::Checksum { .. } | ReadPurpose::Forward { .. } => return,
     };
     context.send_refusal(read.session, read.timeline, tag, refusal);
 }

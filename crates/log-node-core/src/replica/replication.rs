@@ -4,7 +4,7 @@ use bytes::Bytes;
 use walbroker_core::protocol::{
     Append, Candidacy, Elected, Flushed, MAX_CHUNK_BYTES, Refusal, ReplyBody, RequestTag, Vote,
 };
-use walbroker_core::rules::{check_term, is_promised};
+use walbroker_core::rules::check_term;
 use walbroker_core::{Lsn, MAX_LSN, MembershipVersion, Term};
 
 use super::Replica;
@@ -36,9 +36,6 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let is_recovery = vote.candidacy == Candidacy::TailRecovery;
         self.admit_writer(context, vote.membership_version, vote.term, is_recovery)?;
-        if self.defer_rival_vote(session, vote) {
-            return Ok(());
-        }
         if let Err(stale) = self.update_acceptor(context, |acceptor| acceptor.grant_vote(vote)) {
             // The states may show that the opening has failed, before the writer repeats its request.
             if matches!(vote.candidacy, Candidacy::Reopen(_))
@@ -49,15 +46,7 @@ impl Replica {
             return Err(stale.into());
         }
         self.record_election_activity(context, vote.candidacy);
-        let proven_lsn = self.get_proven_lsn();
-        let signed_vote = self.sign_vote(context).unwrap_or_default();
-        self.send_state(context, session, |mut state| {
-            (state.witnessed_lsn, state.signed_vote) = (proven_lsn, signed_vote);
-            ReplyBody::Voted(state)
-        });
-        if !is_recovery {
-            self.request_early_answers(context, vote.term);
-        }
+        self.send_state(context, session, ReplyBody::Voted);
         Ok(())
     }
 
@@ -68,7 +57,8 @@ impl Replica {
         elected: &Elected,
     ) -> Result<(), Refusal> {
         let term = elected.history.get_term();
-        self.admit_election(context, elected)?;
+        let is_recovery = elected.candidacy == Candidacy::TailRecovery;
+        self.admit_writer(context, elected.membership_version, term, is_recovery)?;
         if term == Term(0) {
             return Err(Refusal::Malformed("the history is empty".to_owned()));
         }
@@ -79,26 +69,8 @@ impl Replica {
                 "the writer claims to have opened at term {open_term}, above its term {term}"
             )));
         }
-        let promise = self.acceptor.promise;
-        let is_followed = term == self.acceptor.history.get_term() && is_promised(promise, elected);
-        if term >= promise.term && !is_followed {
-            self.start_confirmation(context, session, elected.clone());
-            self.record_forwarded_votes(context, elected);
-            return Ok(());
-        }
-        self.follow_election(context, session, elected)
-    }
-
-    /// Handles an announcement whose history is confirmed, or will not be adopted.
-    pub(super) fn follow_election(
-        &mut self,
-        context: &mut Context,
-        session: SessionId,
-        elected: &Elected,
-    ) -> Result<(), Refusal> {
-        self.admit_election(context, elected)?;
-        if elected.history.get_term() >= self.acceptor.promise.term {
-            self.check_confirmed_bytes(context, &elected.history)?;
+        if term >= self.acceptor.promise.term {
+            self.check_committed_bytes(&elected.history)?;
             if !self.detach_for_adoption(context, &elected.history, None) {
                 let cause =
                     "the replica is detaching or comparing segments that the term would truncate";
@@ -109,7 +81,7 @@ impl Replica {
         // Either session may be one that the writer has abandoned. If the displaced one is in use,
         // this makes the writer announce the term on it again.
         if self.writer_session != Some(session) {
-            self.refuse_writer(context, elected.history.get_term(), Refusal::NotElected);
+            self.refuse_writer(context, term, Refusal::NotElected);
         }
         (self.writer_session, self.elected_session) = (Some(session), Some(session));
         self.record_election_activity(context, elected.candidacy);
@@ -129,9 +101,6 @@ impl Replica {
         session: SessionId,
         append: Append,
     ) -> Result<(), Refusal> {
-        let Some(append) = self.queue_behind_election(context, session, append)? else {
-            return Ok(());
-        };
         let Append {
             membership_version,
             term,
@@ -165,12 +134,6 @@ impl Replica {
             )));
         }
         let end_lsn = self.acceptor.end_lsn;
-        // The adopted log comes only from peers. A faulty client could send other bytes for it.
-        let adopted_lsn = history.get_adopted_lsn().min(data_end_lsn);
-        let (lsn, data) = match lsn.max(end_lsn) < adopted_lsn {
-            true => (adopted_lsn, data.slice((adopted_lsn - lsn) as usize..)),
-            false => (lsn, data),
-        };
         // Peers can supply only what is committed, adopted, or was sent to this replica before.
         if lsn > end_lsn && lsn > commit_lsn.max(self.get_announced_lsn()) {
             return Err(Refusal::LsnGap { lsn, end_lsn });
@@ -188,14 +151,9 @@ impl Replica {
             self.close_gap(context);
             self.acknowledge_log(context);
         }
-        self.learn_claimed_commit(commit_lsn);
+        self.learn_held_commit(term, commit_lsn);
         self.serve_committed(context);
         result
-    }
-
-    /// Learns a peer's `commit_lsn` only as far as the log reaches.
-    pub(super) fn learn_held_commit(&mut self, term: Term, commit_lsn: Lsn) {
-        self.learn_commit(term, commit_lsn.min(self.acceptor.end_lsn));
     }
 
     /// Returns the highest LSN that is witnessed, or that the current term's writer calls committed.
@@ -242,10 +200,7 @@ impl Replica {
             // A chunk that the disk budget refuses is fetched later.
             self.extend_log(context, lsn, data).ok();
         }
-        // After a vote, the election could no longer see a false claim and object to it.
-        if self.acceptor.check_append(gap.term).is_ok() {
-            self.learn_claimed_commit(gap.commit_lsn);
-        }
+        self.learn_held_commit(gap.term, gap.commit_lsn);
         self.gap = Some(gap).filter(|gap| gap.end_lsn > self.acceptor.end_lsn);
     }
 
@@ -270,16 +225,6 @@ impl Replica {
         if let Some(session) = self.writer_session {
             context.send_refusal(session, self.spec.id, RequestTag::Write(term), refusal);
         }
-    }
-
-    fn admit_election(&self, context: &mut Context, elected: &Elected) -> Result<(), Refusal> {
-        let (version, term) = (elected.membership_version, elected.history.get_term());
-        self.admit_writer(
-            context,
-            version,
-            term,
-            elected.candidacy == Candidacy::TailRecovery,
-        )
     }
 
     pub(super) fn admit_writer(

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use walbroker_core::Lsn;
-use walbroker_core::protocol::RangeChecksum;
 use walbroker_core::rules::compute_trim_lsn;
 
 use super::Replica;
@@ -54,14 +53,8 @@ impl Replica {
     }
 
     /// Frees the bytes of `extent`, which [`Self::find_replaceable_lsn`] has allowed.
-    pub(crate) fn add_extent(
-        &mut self,
-        context: &mut Context,
-        extent: TailExtent,
-        checksum: Option<RangeChecksum>,
-    ) {
-        self.acceptor.confirm_commit(extent.range.end);
-        self.log.add_extent(context, extent, checksum);
+    pub(crate) fn add_extent(&mut self, context: &mut Context, extent: TailExtent) {
+        self.log.add_extent(context, extent);
     }
 
     pub(crate) fn get_extents(&self) -> &[TailExtent] {
@@ -118,7 +111,6 @@ impl Replica {
     /// Frees the bytes below `lsn`, which [`Self::find_stored_prefix_lsn`] has returned.
     pub(crate) fn discard_stored_prefix(&mut self, context: &mut Context, lsn: Lsn) {
         let timeline = self.spec.id;
-        self.acceptor.confirm_commit(lsn);
         self.log.discard_prefix(context, lsn);
         (self.log).record_when_durable(context, Event::Offloaded { timeline, lsn });
     }
@@ -128,8 +120,6 @@ impl Replica {
     }
 
     pub(super) fn trim_prefix(&mut self, context: &mut Context, lsn: Lsn) {
-        // Only the bytes on the disk can be truncated.
-        self.acceptor.confirm_commit(lsn);
         self.log.discard_prefix(context, lsn);
         self.log.record_when_durable(
             context,
@@ -144,9 +134,6 @@ impl Replica {
     pub(super) fn reset_log(&mut self, context: &mut Context, lsn: Lsn) {
         self.log.discard_all(context, lsn);
         (self.acceptor.commit_lsn, self.acceptor.end_lsn) = (lsn, lsn);
-        self.quorum.discard_suffix(lsn);
-        self.accept_content(lsn);
         self.restart_comparisons(context);
-        self.acceptor.confirm_commit(lsn);
     }
 }

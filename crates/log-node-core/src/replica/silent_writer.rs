@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use walbroker_core::NodeId;
-use walbroker_core::protocol::{PeerFlushed, ReplicaState};
-use walbroker_core::rules::{find_acknowledged_lsn, find_proven_commit};
+use walbroker_core::protocol::ReplicaState;
+use walbroker_core::rules::find_proven_commit;
 
 use super::Replica;
 use crate::context::Context;
@@ -21,7 +21,7 @@ const PROBE_BURST_DURATION: Duration = Duration::from_secs(4);
 
 impl Replica {
     /// Returns whether the writer's silence has reached a probe delay within the last `tick_gap`.
-    pub(super) fn is_probe_due(&self, context: &Context, tick_gap: Duration) -> bool {
+    pub(crate) fn is_probe_due(&self, context: &Context, tick_gap: Duration) -> bool {
         if self.acceptor.end_lsn <= self.acceptor.commit_lsn {
             return false;
         }
@@ -31,7 +31,7 @@ impl Replica {
         (PROBE_DELAYS.iter()).any(|&delay| (delay..delay + tick_gap).contains(&silence))
     }
 
-    pub(super) fn probe_peers(&self, context: &mut Context) {
+    pub(crate) fn probe_peers(&self, context: &mut Context) {
         let budget = &mut context.probe_budget;
         if budget.refill_tokens(context.now, MAX_PROBES_PER_SECOND, PROBE_BURST_DURATION) >= 1.0 {
             budget.take_tokens(1.0);
@@ -46,7 +46,11 @@ impl Replica {
         peer: NodeId,
         state: &ReplicaState,
     ) {
-        if !self.can_prove_commit(context, peer) {
+        if self.acceptor.end_lsn <= self.acceptor.commit_lsn
+            || !self.log.is_durable(context)
+            || !context.is_admitted_by_catalog(peer)
+            || !context.is_admitted_by_catalog(context.node)
+        {
             return;
         }
         let term = self.acceptor.history.get_term();
@@ -55,39 +59,5 @@ impl Replica {
             self.learn_commit(term, commit_lsn);
             self.serve_committed(context);
         }
-    }
-
-    /// Like [`Self::learn_proven_commit`], for a `peer` without a link, whose acknowledgement a client
-    /// has forwarded. Tail recovery needs that link.
-    pub(super) fn learn_forwarded_commit(
-        &mut self,
-        context: &mut Context,
-        peer: NodeId,
-        flushed: PeerFlushed,
-    ) {
-        let (term, membership) = (self.acceptor.history.get_term(), &self.spec.membership);
-        if !self.can_prove_commit(context, peer)
-            || self.get_writer_absence(context).is_none()
-            || (flushed.term, flushed.membership_version) != (term, membership.version)
-        {
-            return;
-        }
-        let own_lsn = find_acknowledged_lsn(&self.build_state(context), term);
-        let commit_lsn = membership.get_quorum_value(|node| match node == peer {
-            true => Some(flushed.checksum.end_lsn),
-            false => own_lsn.filter(|_| node == context.node),
-        });
-        if let Some(commit_lsn) = commit_lsn {
-            self.learn_commit(term, commit_lsn);
-            self.serve_committed(context);
-        }
-    }
-
-    /// Returns whether this replica's state and one of `peer` may prove a further commit.
-    fn can_prove_commit(&self, context: &mut Context, peer: NodeId) -> bool {
-        self.acceptor.commit_lsn < self.acceptor.end_lsn
-            && self.log.is_durable(context)
-            && context.is_admitted_by_catalog(peer)
-            && context.is_admitted_by_catalog(context.node)
     }
 }

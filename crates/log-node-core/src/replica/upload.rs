@@ -161,7 +161,6 @@ impl Replica {
                 false => waiting_range.end,
             },
             commit_lsn: self.acceptor.commit_lsn,
-            confirmed_lsn: self.acceptor.confirmed_lsn,
             witnessed_lsn: self.witnessed.lsn,
             spec: &self.spec,
             reconciliation: self.reconciliation.as_deref(),

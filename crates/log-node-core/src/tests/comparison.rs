@@ -83,18 +83,14 @@ fn segment_that_is_truncated_during_its_comparison_is_compared_again() {
         (progress.flush_lsn, progress.commit_lsn) = (end_lsn, shared_lsn + byte_count);
         let (lsn, data) = (shared_lsn, vec![0; byte_count as usize].into());
         node.update_replica(timeline, |replica, context| {
-            replica.handle_fetched(
-                context,
-                NODES[1],
-                Fetched {
-                    state,
-                    lsn,
-                    data,
-                    checksum: None,
-                },
-            )
+            replica.handle_fetched(context, NODES[1], Fetched { state, lsn, data })
         });
     };
+    // Only a repair lets a replica give up committed bytes.
+    receive_bytes(&mut node, 0);
+    node.update_replica(timeline, |replica, context| {
+        replica.reset_witness(context, shared_lsn)
+    });
     receive_bytes(&mut node, 0);
     assert!(take_comparisons(&mut node, now).is_empty());
     let build_match = |index| Completion::CompareSegment {
@@ -145,7 +141,6 @@ fn checkpointed_prefix_of_an_uploaded_segment_leaves_a_full_disk() {
                             tail,
                             is_stored: true,
                             unreadable_indexes: Vec::new(),
-                            checksums: Vec::new(),
                         }
                     }
                     _ => continue,

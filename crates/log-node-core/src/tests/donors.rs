@@ -16,7 +16,6 @@ fn catch_up_changes_its_donor_only_after_a_slow_fetch() {
     let donors = [10, 1700, 10, 10].map(|fetch_millis| {
         let donor = (catch_up.select_donor(context, Priority::Urgent, peers)).unwrap();
         let fetch = Fetch {
-            held_lsn: Lsn(0),
             history: Default::default(),
             commit_lsn: Lsn(0),
             end_lsn: Lsn(0),

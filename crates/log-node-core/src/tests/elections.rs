@@ -23,10 +23,10 @@ fn complete_announcement(cluster: &mut Cluster, session: SessionId) -> Option<Ls
     }
 }
 
-/// The copy arrives while the replica confirms the election, or while it fetches the adopted log.
+/// The copy arrives while the replica waits for the adopted log, at once or after a delay.
 #[test]
 fn late_announcement_on_an_abandoned_session_does_not_block_the_opening() {
-    for is_confirmed in [false, true] {
+    for delay_millis in [500, 0] {
         let mut cluster = Cluster::start();
         let sessions = cluster.open_writer();
         cluster.send_request(sessions[1], build_append());
@@ -35,16 +35,10 @@ fn late_announcement_on_an_abandoned_session_does_not_block_the_opening() {
         }
         cluster.isolate_nodes(&NODES[..1]);
         cluster.send_request(sessions[1], build_announcement(2, 100));
-        if !is_confirmed {
-            // The states that the replica requested with its vote expire.
-            cluster.run_millis(500);
-        }
+        cluster.run_millis(delay_millis);
         let new_session = cluster.open_client(NODES[0]);
         cluster.send_request(new_session, build_announcement(2, 100));
-        assert_eq!(
-            cluster.take_replies(new_session).len(),
-            usize::from(is_confirmed)
-        );
+        assert_eq!(cluster.take_replies(new_session).len(), 1);
         cluster.send_request(sessions[0], build_announcement(2, 100));
         assert_eq!(
             complete_announcement(&mut cluster, new_session),
@@ -77,7 +71,7 @@ fn refused_writer_learns_when_the_replica_is_verified() {
 }
 
 #[test]
-fn repeated_announcement_keeps_the_appends_that_wait_behind_the_first() {
+fn repeated_announcement_keeps_the_appends_after_the_first() {
     let mut cluster = Cluster::start();
     let session = cluster.open_client(NODES[0]);
     cluster.held_syncs.extend(&NODES[1..]);

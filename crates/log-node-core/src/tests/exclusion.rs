@@ -31,7 +31,7 @@ fn takeover_includes_the_term_and_lease_promises_of_the_partner() {
             epoch: LeaseEpoch(2),
             is_probe: false,
             is_renewal: false,
-            incarnation: None,
+            incarnation: Default::default(),
         };
         cluster.send_request(session, RequestBody::Lease(request));
     }

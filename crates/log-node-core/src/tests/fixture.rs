@@ -57,9 +57,7 @@ fn start_node(now: Instant, catalog: &mut Catalog, node: NodeId) -> LogNode {
         verification: DiskVerification::Damaged,
         disk_usage: DISK_USAGE,
     };
-    let mut process = LogNode::recover(now, LogNodeSettings::default(), startup, catalog).unwrap();
-    process.set_vote_key([node.0 as u8 + 1; 32]);
-    process
+    LogNode::recover(now, LogNodeSettings::default(), startup, catalog).unwrap()
 }
 
 impl Cluster {
@@ -308,7 +306,6 @@ pub(super) fn build_announcement(term: u64, adopted_lsn: u64) -> RequestBody {
         writer: WriterId(term),
         candidacy: Candidacy::Open,
         history: history.start_term(Term(term), Lsn(adopted_lsn)),
-        signed_votes: Vec::new(),
     }))
 }
 

@@ -50,31 +50,3 @@ fn append_needs_an_announcement_even_while_no_writer_is_attached() {
     assert!(progress.is_verified);
     assert_eq!((progress.term, progress.flush_lsn), (Term(1), Lsn(0)));
 }
-
-#[test]
-fn loser_cannot_append_on_its_voter_after_that_has_fetched_the_winners_term() {
-    let mut cluster = Cluster::start();
-    let sessions = NODES.map(|node| cluster.open_client(node));
-    let losing_vote = assign_to_rival(build_vote(1));
-    cluster.send_request(sessions[0], losing_vote);
-    for body in [build_vote(1), build_announcement(1, 0)] {
-        for &session in &sessions[1..] {
-            cluster.send_request(session, body.clone());
-        }
-    }
-    // The refusal of an excessive term makes the replica ask its peers for their states.
-    cluster.send_request(sessions[0], build_vote(1 << 40));
-    cluster.run_millis(1000);
-    assert_eq!(
-        cluster.fetch_state(NODES[0], TIMELINE).progress.term,
-        Term(1)
-    );
-    for body in [assign_to_rival(build_announcement(1, 0)), build_append()] {
-        cluster.send_request(sessions[0], body);
-    }
-    cluster.run_millis(2000);
-    assert_eq!(
-        cluster.fetch_state(NODES[0], TIMELINE).progress.flush_lsn,
-        Lsn(0)
-    );
-}

@@ -1,9 +1,7 @@
 //! Scripted schedules for orders of events that the simulation reaches rarely or never.
 
 mod catalog;
-mod checksums;
 mod comparison;
-mod confirmed_commits;
 mod donors;
 mod elections;
 mod exclusion;
@@ -11,8 +9,9 @@ mod failed_openings;
 mod fixture;
 mod hung_store;
 mod impersonation;
+mod lost_commits;
+mod previous_disks;
 mod read_pipelining;
-mod signed_votes;
 mod silent_writer;
 mod slow_reads;
 mod slow_writes;

@@ -74,14 +74,13 @@ fn open_peer_session(cluster: &mut Cluster) -> SessionId {
     cluster.open_session(NODES[0], role)
 }
 
-/// Asks for the whole log, as a peer in the current term that holds the bytes below `held_lsn`.
-fn send_fetch(cluster: &mut Cluster, held_lsn: Lsn) -> SessionId {
+/// Asks for the whole log, as a peer in the current term .
+fn send_fetch(cluster: &mut Cluster) -> SessionId {
     let fetch = Fetch {
         history: cluster.fetch_state(NODES[0], TIMELINE).history,
         commit_lsn: Lsn(0),
         end_lsn: Lsn(0),
         max_bytes: 1 << 20,
-        held_lsn,
     };
     let session = open_peer_session(cluster);
     cluster.send_request(session, RequestBody::Fetch(Box::new(fetch)));
@@ -96,7 +95,7 @@ fn take_fetched(cluster: &mut Cluster, session: SessionId) -> Fetched {
 }
 
 #[test]
-fn comparison_keeps_its_read_across_an_election() {
+fn adopted_bytes_commit_without_a_disk_read() {
     for end_lsn in [60, 100] {
         let (mut cluster, sessions) = start_cluster(0);
         append_bytes(&mut cluster, &sessions, 1, 0..60, 1);
@@ -105,31 +104,8 @@ fn comparison_keeps_its_read_across_an_election() {
         }
         run_election(&mut cluster, &sessions, 60);
         append_bytes(&mut cluster, &sessions, 2, 60..60, 0);
-        assert_eq!(get_commit_lsn(&mut cluster), Lsn(0));
-        complete_read(&mut cluster, 0..60, 1);
         assert_eq!(get_commit_lsn(&mut cluster), Lsn(60));
     }
-}
-
-/// A faulty writer of term 2 sends the peers the bytes that the first node had, and that node others.
-#[test]
-fn comparison_ignores_the_replaced_bytes_of_its_read() {
-    let (mut cluster, sessions) = start_cluster(0);
-    append_bytes(&mut cluster, &sessions[..1], 1, 0..100, 1);
-    let flushed = PeerFlushed {
-        membership_version: MembershipVersion(1),
-        term: Term(1),
-        checksum: RangeChecksum::from_bytes(Lsn(0), &[1; 100]),
-    };
-    let session = open_peer_session(&mut cluster);
-    cluster.send_request(session, RequestBody::Flushed(flushed));
-    assert_eq!(cluster.held_reads[&NODES[0]].len(), 1);
-    run_election(&mut cluster, &sessions, 0);
-    append_bytes(&mut cluster, &sessions[..1], 2, 0..100, 2);
-    append_bytes(&mut cluster, &sessions[1..], 2, 0..100, 1);
-    append_bytes(&mut cluster, &sessions, 2, 100..100, 0);
-    complete_read(&mut cluster, 0..100, 1);
-    assert_eq!(get_commit_lsn(&mut cluster), Lsn(0));
 }
 
 #[test]
@@ -137,14 +113,14 @@ fn fetch_returns_exactly_the_bytes_that_an_election_has_kept() {
     for adopted_lsn in [0, 60, 100] {
         let (mut cluster, sessions) = start_cluster(0);
         append_bytes(&mut cluster, &sessions[..1], 1, 0..100, 1);
-        let session = send_fetch(&mut cluster, Lsn(30));
+        let session = send_fetch(&mut cluster);
         append_bytes(&mut cluster, &sessions[1..], 1, 0..adopted_lsn, 1);
         run_election(&mut cluster, &sessions, adopted_lsn);
         append_bytes(&mut cluster, &sessions, 2, adopted_lsn..200, 2);
         complete_read(&mut cluster, 0..100, 1);
         let fetched = take_fetched(&mut cluster, session);
         assert_eq!(fetched.state.history.get_term(), Term(2));
-        assert_eq!((fetched.lsn, fetched.checksum), (Lsn(0), None));
+        assert_eq!(fetched.lsn, Lsn(0));
         assert_eq!(fetched.data, vec![1; adopted_lsn as usize]);
     }
 }
@@ -156,12 +132,12 @@ fn truncation_keeps_the_earlier_bytes_in_memory() {
     append_bytes(&mut cluster, &sessions[1..], 1, 0..60, 1);
     run_election(&mut cluster, &sessions, 60);
     append_bytes(&mut cluster, &sessions, 2, 60..100, 2);
-    let session = send_fetch(&mut cluster, Lsn(0));
+    let session = send_fetch(&mut cluster);
     let expected = [vec![1; 60], vec![2; 40]].concat();
     assert_eq!(take_fetched(&mut cluster, session).data, expected);
 }
 
-/// As after a restart, the first node has the uncompared bytes below LSN 60 only on its disk, and
+/// As after a restart, the first node has the bytes below LSN 60 only on its disk, and
 /// has cached every later append.
 fn start_with_uncached_prefix() -> Cluster {
     let (mut cluster, sessions) = start_cluster(0);
@@ -177,21 +153,14 @@ fn start_with_uncached_prefix() -> Cluster {
 #[test]
 fn fetch_reads_no_append_since_a_restart_from_the_disk() {
     let mut cluster = start_with_uncached_prefix();
-    send_fetch(&mut cluster, Lsn(0));
+    send_fetch(&mut cluster);
     let ranges = cluster.held_reads[&NODES[0]]
         .iter()
         .map(|(_, plan)| plan.range.clone());
-    assert_eq!(Vec::from_iter(ranges), [Lsn(0)..Lsn(60), Lsn(0)..Lsn(60)]);
+    assert_eq!(Vec::from_iter(ranges), [Lsn(0)..Lsn(60)]);
 }
 
 #[test]
-fn known_issue_delivery_waits_for_the_disk_read_of_uncompared_bytes() {
-    let mut cluster = start_with_uncached_prefix();
-    assert_eq!(
-        get_commit_lsn(&mut cluster),
-        Lsn(0),
-        "known issue no longer shows: a replica commits before it has read its uncompared bytes; remove it from docs/known-issues.md and invert this test"
-    );
-    complete_read(&mut cluster, 0..60, 1);
-    assert_eq!(get_commit_lsn(&mut cluster), Lsn(100));
+fn commit_does_not_wait_for_a_disk_read_after_a_restart() {
+    assert_eq!(get_commit_lsn(&mut start_with_uncached_prefix()), Lsn(100));
 }

@@ -48,7 +48,6 @@ fn deliver_unverified_answers(cluster: &mut Cluster, timeline: TimelineId) {
             },
             lsn: Lsn(0),
             data: Default::default(),
-            checksum: None,
         };
         cluster.nodes[0].update_replica(timeline, |replica, context| {
             replica.handle_fetched(context, peer, fetched)

@@ -33,7 +33,7 @@ fn tail_of_a_removed_node_is_lost_only_if_its_peers_have_forgotten_its_writer() 
         let state = ReplicaState {
             promise: build_promise(promised_term, writer),
             writer_promise: build_promise(1, writer),
-            opened_term: Some(Term(1)),
+            opened_term: Term(1),
             ..ReplicaState::default()
         };
         assert_eq!(

@@ -137,7 +137,6 @@ fn long_extent_list_is_merged_without_disk_pressure_and_despite_failures() {
                             tail,
                             is_stored,
                             unreadable_indexes: Vec::new(),
-                            checksums: Vec::new(),
                         },
                     );
                 }

@@ -20,6 +20,9 @@ fn open_other_timeline(cluster: &mut Cluster) -> SessionId {
     cluster.catalog.apply_changes(changes).unwrap();
     cluster.deliver_catalog(&NODES);
     cluster.run_millis(100);
+    for node in &mut cluster.nodes {
+        node.set_trusted_tenants(crate::TrustedTenants::All);
+    }
     let tenant = Some(OTHER_TENANT);
     let sessions = NODES.map(|node| cluster.open_session(node, SessionRole::Client { tenant }));
     for body in [build_vote(1), build_announcement(1, 0)] {

@@ -4,10 +4,10 @@ use std::num::NonZeroU64;
 
 use walbroker_core::progress::NodeLoad;
 use walbroker_core::protocol::*;
-use walbroker_core::{Lsn, TenantId};
+use walbroker_core::{Lsn, MembershipVersion, TenantId, Term};
 
 use super::fixture::*;
-use crate::TenantLimits;
+use crate::{TenantLimits, TrustedTenants};
 
 const TENANT: Option<TenantId> = Some(TenantId(0));
 
@@ -55,6 +55,7 @@ fn heartbeats_give_no_load_to_a_tenant() {
 #[test]
 fn only_an_administrator_seals_a_postgres_timeline() {
     let mut cluster = Cluster::start();
+    cluster.nodes[0].set_trusted_tenants(TrustedTenants::All);
     let mut spec = *cluster.catalog.get_timeline(TIMELINE).unwrap();
     spec.id = walbroker_core::TimelineId {
         high: 1 << 62,
@@ -98,23 +99,64 @@ fn session_limit_applies_to_the_consumers_of_tenants() {
 }
 
 #[test]
-fn seal_of_a_tenant_is_denied_only_if_no_member_can_grant_it() {
-    for is_previous_release in [Some(true), Some(false), None] {
+fn only_a_trusted_tenant_votes_announces_reserves_or_appends() {
+    let tenant = TENANT.unwrap();
+    let reserve = RequestBody::Reserve(Reserve {
+        membership_version: MembershipVersion(1),
+        term: Term(1),
+        lsn: Lsn(0),
+        first_end_lsn: Lsn(100),
+        end_lsn: Lsn(100),
+    });
+    for (trusted_tenants, is_trusted) in [
+        (TrustedTenants::default(), false),
+        (
+            TrustedTenants::Listed([TenantId(tenant.0 + 1)].into()),
+            false,
+        ),
+        (TrustedTenants::Listed([tenant].into()), true),
+        (TrustedTenants::All, true),
+    ] {
         let mut cluster = Cluster::start();
-        cluster.open_writer();
-        cluster.isolate_nodes(&NODES[2..]);
-        let peer = cluster.nodes[0].context.peers.get_details_mut(NODES[2]);
-        peer.is_previous_release = is_previous_release;
+        cluster.nodes[0].set_trusted_tenants(trusted_tenants);
+        let initial_state = cluster.fetch_state(NODES[0], TIMELINE);
         let session = cluster.open_session(NODES[0], SessionRole::Client { tenant: TENANT });
-        cluster.send_request(session, build_seal_vote());
-        let is_granted = match &cluster.take_replies(session)[..] {
-            [ReplyBody::Voted(_)] => Some(true),
-            [ReplyBody::Refused(it)] if it.refusal == Refusal::PermissionDenied => Some(false),
-            [ReplyBody::Refused(it)] if matches!(it.refusal, Refusal::Unavailable(_)) => None,
-            replies => panic!("unexpected replies to a vote: {replies:?}"),
-        };
-        assert_eq!(is_granted, is_previous_release);
+        for body in [
+            build_vote(1),
+            build_announcement(1, 0),
+            reserve.clone(),
+            build_append(),
+        ] {
+            cluster.send_request(session, body);
+            let refusal = match cluster.take_replies(session).remove(0) {
+                ReplyBody::Refused(refused) => Some(refused.refusal),
+                _ => None,
+            };
+            assert_eq!(
+                refusal,
+                (!is_trusted).then_some(Refusal::UntrustedTenant(tenant))
+            );
+        }
+        assert_eq!(
+            cluster.fetch_state(NODES[0], TIMELINE) != initial_state,
+            is_trusted
+        );
     }
+}
+
+#[test]
+fn seal_of_a_trusted_tenant_is_denied_whatever_is_known_of_the_peers() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].set_trusted_tenants(TrustedTenants::All);
+    cluster.open_writer();
+    cluster.isolate_nodes(&NODES[2..]);
+    let session = cluster.open_session(NODES[0], SessionRole::Client { tenant: TENANT });
+    cluster.send_request(session, build_seal_vote());
+    let replies = cluster.take_replies(session);
+    assert!(
+        matches!(&replies[..], [ReplyBody::Refused(refused)] if refused.refusal == Refusal::PermissionDenied),
+        "{replies:?}"
+    );
 }
 
 fn build_seal_vote() -> RequestBody {

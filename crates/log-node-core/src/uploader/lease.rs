@@ -408,7 +408,7 @@ impl Uploader {
             epoch,
             is_probe,
             is_renewal: self.held_lease.0 == epoch,
-            incarnation: Some(context.incarnation),
+            incarnation: context.incarnation,
         };
         let is_granted = self.decide_lease(context, replica, node, request);
         // A peer that loses its disk recovers its promise from the candidate's, which must

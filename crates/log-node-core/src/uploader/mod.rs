@@ -26,7 +26,6 @@ use super::{Action, Event, UploadOutcome};
 /// How far a timeline's uploads may run ahead of its first segment that is not stored.
 const MAX_SEGMENTS_AHEAD: u64 = 1024;
 const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
-const QUERY_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The state of a replica that has a segment waiting.
 #[derive(Debug, Default)]
@@ -44,9 +43,6 @@ struct Backlog {
     /// An upload has failed since `progress_time`, under the current confirmation of the lease.
     has_failed: bool,
     retry_time: Instant,
-    /// When the peers' states are requested again, unless `confirmed_lsn` passes `queried_lsn` sooner.
-    next_query_time: Instant,
-    queried_lsn: Lsn,
     round: Option<LeaseRound>,
     /// The last epoch for which this replica abandoned its probe in favour of another candidate.
     yielded_epoch: Option<LeaseEpoch>,
@@ -86,7 +82,6 @@ pub(super) struct ReplicaView<'a> {
     /// Present while the replica is unverified.
     pub(super) reconciliation: Option<&'a Reconciliation>,
     pub(super) commit_lsn: Lsn,
-    pub(super) confirmed_lsn: Lsn,
     /// The end of the committed bytes that can be read back.
     pub(super) readable_lsn: Lsn,
     pub(super) witnessed_lsn: Lsn,
@@ -159,7 +154,7 @@ impl Uploader {
         }
         match outcome {
             UploadOutcome::Stored => drop(backlog.stored_segments.insert(segment)),
-            UploadOutcome::Failed | UploadOutcome::Superseded => {
+            UploadOutcome::Failed => {
                 (backlog.retry_time, backlog.has_failed) = (now + FAILURE_RETRY_DELAY, true)
             }
             UploadOutcome::Mismatch => {
@@ -306,30 +301,7 @@ impl Uploader {
             Some(_) => self.find_next_segment(context, replica),
             None => self.find_assisted_segment(context, replica),
         }?;
-        self.confirm_segment(context, replica, segment)
-            .then_some((segment, epoch))
-    }
-
-    /// Returns whether a peer has confirmed the commit of `segment`, and otherwise asks them. The next
-    /// election may drop the bytes of a false commit, but a stored segment is permanent.
-    fn confirm_segment(
-        &mut self,
-        context: &mut Context,
-        replica: &ReplicaView<'_>,
-        segment: SegmentIndex,
-    ) -> bool {
-        let is_confirmed =
-            replica.spec.segment_size.get_range(segment).end <= replica.confirmed_lsn;
-        if let Some(backlog) = &mut self.backlog
-            && !is_confirmed
-            && (context.now >= backlog.next_query_time
-                || replica.confirmed_lsn > backlog.queried_lsn)
-        {
-            backlog.next_query_time = context.now + QUERY_RETRY_DELAY;
-            backlog.queried_lsn = replica.confirmed_lsn;
-            context.request_peer_states(replica.spec);
-        }
-        is_confirmed
+        Some((segment, epoch))
     }
 
     /// Returns the segments that may be uploaded, some of which may be stored or in flight.

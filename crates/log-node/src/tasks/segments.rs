@@ -51,11 +51,10 @@ impl Storage {
         plan: ReadPlan,
         segment: SegmentIndex,
         may_delegate: bool,
-        is_withheld: bool,
     ) -> Completion {
         let timeline = plan.timeline;
         let result = (self
-            .match_or_store_segment(plan, segment, may_delegate, is_withheld)
+            .match_or_store_segment(plan, segment, may_delegate)
             .await)
             .inspect_err(
                 |error| tracing::warn!(%timeline, %segment, %error, "segment comparison failed"),
@@ -72,7 +71,6 @@ impl Storage {
         plan: ReadPlan,
         segment: SegmentIndex,
         may_delegate: bool,
-        is_withheld: bool,
     ) -> anyhow::Result<UploadOutcome> {
         let (key, byte_count) = (
             format_segment_key(plan.timeline, segment),
@@ -103,9 +101,6 @@ impl Storage {
             }
             self.segment_reader.record_verified_segment(object).await;
             return Ok(UploadOutcome::Stored);
-        }
-        if is_withheld && self.is_segment_superseded(written, stored_digest?).await? {
-            return Ok(UploadOutcome::Superseded);
         }
         self.store_segment(written, data).await?;
         drop(permits);

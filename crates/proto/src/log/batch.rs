@@ -131,13 +131,10 @@ fn get_reply_bytes(body: &ReplyBody) -> usize {
         ReplyBody::Flushed(_) | ReplyBody::Reserved(_) => ITEM_BYTES,
         ReplyBody::Lease(lease) => ITEM_BYTES + ENTRY_BYTES * lease.stored_segments.len(),
         ReplyBody::Data(chunk) => ITEM_BYTES + chunk.data.len(),
-        ReplyBody::Forward(forward) => ITEM_BYTES + forward.message.len(),
         ReplyBody::Read(read) => ITEM_BYTES + read.data.len(),
         ReplyBody::Voted(state) | ReplyBody::State(state) => get_history_item_bytes(&state.history),
         ReplyBody::Fetched(fetched) => {
-            get_history_item_bytes(&fetched.state.history)
-                + fetched.checksum.map_or(0, |_| 2 * ENTRY_BYTES)
-                + fetched.data.len()
+            get_history_item_bytes(&fetched.state.history) + fetched.data.len()
         }
         ReplyBody::Refused(refused) => match &refused.refusal {
             // The cause is in both `message` and `reason`.

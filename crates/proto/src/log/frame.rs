@@ -1,6 +1,6 @@
 //! The encoding of a framed session, which "Framed sessions" in `docs/protocol.md` specifies.
 //!
-//! The four frequent messages have a fixed layout. Every other one is a frame that holds its
+//! The three frequent messages have a fixed layout. Every other one is a frame that holds its
 //! `log.proto` message, so a new message needs no change here.
 
 use std::collections::VecDeque;
@@ -9,8 +9,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 use prost::Message;
 use tonic::Status;
 use walbroker_core::protocol::{
-    Append, Flushed, Hello, PeerFlushed, RangeChecksum, ReplyBody, Request, RequestBody, Response,
-    StreamData,
+    Append, Flushed, Hello, ReplyBody, Request, RequestBody, Response, StreamData,
 };
 use walbroker_core::{Lsn, MembershipVersion, StreamEpoch, Term, TimelineId};
 
@@ -29,7 +28,6 @@ const STATUS_KIND: u8 = 1;
 const APPEND_KIND: u8 = 2;
 const FLUSHED_KIND: u8 = 3;
 const DATA_KIND: u8 = 4;
-const PEER_FLUSHED_KIND: u8 = 5;
 
 /// Encoded frames that the socket has not accepted yet.
 #[derive(Debug, Default)]
@@ -186,43 +184,12 @@ impl FrameItem for Request {
                 let fields = [membership_version.0.into(), term.0, lsn.0, commit_lsn.0];
                 writer.write_fields(APPEND_KIND, self.timeline, fields, data)
             }
-            RequestBody::Flushed(PeerFlushed {
-                membership_version,
-                term,
-                checksum,
-            }) => {
-                let states =
-                    u64::from(checksum.end_checksum) << 32 | u64::from(checksum.start_checksum);
-                let (start_lsn, end_lsn) = (checksum.start_lsn.0, checksum.end_lsn.0);
-                let fields = [
-                    membership_version.0.into(),
-                    term.0,
-                    start_lsn,
-                    end_lsn,
-                    states,
-                ];
-                writer.write_fields(PEER_FLUSHED_KIND, self.timeline, fields, Bytes::new())
-            }
             _ => writer.write_message(&Convert::<v1::LogRequest>::into_wire(self)),
         }
     }
 
     #[inline]
     fn decode_frame(mut frame: FrameReader<'_>) -> Result<Self, Status> {
-        if frame.kind == PEER_FLUSHED_KIND {
-            let (timeline, [version, term, start_lsn, end_lsn, states]) = frame.read_fields()?;
-            let body = RequestBody::Flushed(PeerFlushed {
-                membership_version: convert_version(version)?,
-                term: Term(term),
-                checksum: RangeChecksum {
-                    start_lsn: Lsn(start_lsn),
-                    end_lsn: Lsn(end_lsn),
-                    start_checksum: states as u32,
-                    end_checksum: (states >> 32) as u32,
-                },
-            });
-            return Ok(Self { timeline, body });
-        }
         if frame.kind != APPEND_KIND {
             return frame.into_message::<v1::LogRequest, _>();
         }

@@ -176,7 +176,6 @@ async fn invalid_requests_are_refused_and_change_nothing() {
         writer: walbroker_core::WriterId(1),
         candidacy: Candidacy::Open,
         history: state.history.start_term(term, end_lsn),
-        signed_votes: Vec::new(),
     }));
     let send_append = async |term, lsn, byte_count| {
         let append = Append {
@@ -349,6 +348,7 @@ async fn ambiguous_setting_is_refused_from_every_source() {
         ("timeline_retention", "64"),
         ("replacement_rate", "100Mb"),
         ("tenant_rate_limit", "7=1MiB,default=50"),
+        ("trusted_tenants", "7,all"),
         ("store", "~/store"),
         ("tls_directory", "$HOME/tls"),
     ] {

@@ -178,7 +178,7 @@ async fn corrupt_block_that_a_peer_has_committed_is_repaired_before_its_comparis
             state.is_ok_and(|state| state.progress.flush_lsn == end_lsn)
         })
         .await;
-        // Until then, the node would compare the bytes in its cache.
+        // Until then, the node would serve the bytes from its cache.
         tokio::time::sleep(3 * walbroker_core::timeouts::CACHE_DURATION).await;
         cluster.get_node_mut(name).pause_process().unwrap();
         cluster.start_nodes().await.unwrap();
@@ -204,7 +204,7 @@ async fn corrupt_block_that_a_peer_has_committed_is_repaired_before_its_comparis
 
 /// Corrupts `byte_count` bytes that only the writer knows to be committed, beside a dead node.
 /// Returns whether [`NODE`] repairs and serves them, instead of reopening its disk.
-async fn repair_uncompared_block(byte_count: usize) -> bool {
+async fn repair_unreported_block(byte_count: usize) -> bool {
     let content: Vec<u8> = (0..500_000).map(|_| rand::random()).collect();
     let (mut cluster, client) = start_with_content(&content[..100]).await;
     let [name, peer, dead] = [NODE, NodeId(2), NodeId(3)].map(NodeName::LogNode);
@@ -212,7 +212,7 @@ async fn repair_uncompared_block(byte_count: usize) -> bool {
     let writer = client.open_writer(TIMELINE).await.unwrap();
     cluster.stop_node(dead).await.unwrap();
     writer.append(content[100..200].to_vec()).await.unwrap();
-    // Each of the two stores the append while the other is paused, so neither compares it.
+    // Each of the two stores the append while the other is paused, so neither learns of the other's copy.
     cluster.get_node_mut(peer).pause_process().unwrap();
     let (result, ()) = tokio::join!(writer.append(content[200..].to_vec()), async {
         wait_until("the replica has flushed the append", async || {
@@ -222,7 +222,7 @@ async fn repair_uncompared_block(byte_count: usize) -> bool {
         .await;
         tokio::time::sleep(3 * walbroker_core::timeouts::CACHE_DURATION).await;
         cluster.get_node_mut(name).pause_process().unwrap();
-        // The restart drops the checksum that waits in its socket.
+        // The restart drops what waits in its socket.
         cluster.get_node_mut(peer).kill_process().unwrap();
         cluster.start_node(peer).await.unwrap();
     });
@@ -243,16 +243,13 @@ async fn repair_uncompared_block(byte_count: usize) -> bool {
 }
 
 #[tokio::test]
-async fn uncompared_block_is_repaired_by_its_checksum_beside_a_dead_node() {
-    assert!(repair_uncompared_block(1).await);
+async fn unreported_block_is_repaired_by_its_checksum_beside_a_dead_node() {
+    assert!(repair_unreported_block(1).await);
 }
 
 #[tokio::test]
-async fn known_issue_uncompared_block_without_its_checksum_is_not_repaired_beside_a_dead_node() {
-    assert!(
-        !repair_uncompared_block(4096).await,
-        "known issue no longer shows: a node reopens its disk for an overwritten block that only the writer knows to be committed; remove it from docs/known-issues.md and invert this test"
-    );
+async fn unreported_block_without_its_checksum_is_repaired_beside_a_dead_node() {
+    assert!(repair_unreported_block(4096).await);
 }
 
 #[tokio::test]
@@ -335,7 +332,6 @@ async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
         writer: WriterId(1),
         candidacy: Candidacy::Open,
         history: state.history.start_term(term, state.progress.flush_lsn),
-        signed_votes: Vec::new(),
     }));
     exchange_requests(vec![elected], |body| match body {
         ReplyBody::Flushed(_) => true,

@@ -38,6 +38,7 @@ async fn start_cluster(uses_directory_store: bool) -> (TestCluster, Client) {
     let cluster = TestCluster::start(|settings| {
         settings.use_tls = true;
         settings.store.take_if(|_| uses_directory_store);
+        settings.log_node_arguments = vec!["--trusted-tenants=7,8".to_owned()];
     })
     .await;
     let admin = cluster.connect_client().await;

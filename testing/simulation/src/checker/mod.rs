@@ -40,17 +40,6 @@ pub(crate) struct History {
     publications: FxHashMap<(TimelineId, NodeId), Vec<Progress>>,
     /// The replicas that have lost their disk and have not been verified since.
     pub(crate) lost_replicas: BTreeSet<(TimelineId, NodeId)>,
-    /// The log nodes take their peers for version 0.4.0, so a faulty writer can call bytes on a
-    /// single replica committed.
-    pub(crate) lacks_peer_acknowledgements: bool,
-    /// Replicas may treat bytes as committed that no quorum holds.
-    pub(crate) has_false_commits: bool,
-    /// Its disk may have a second content below its `commit_lsn`, where a peer has trimmed the log.
-    pub(crate) withholding_node: Option<NodeId>,
-    /// A rebuild can replace a faulty writer's committed content with its second one.
-    pub(crate) has_replaced_commits: bool,
-    /// A faulty writer's contents can leave adjacent committed bytes on different quorums.
-    pub(crate) has_mixed_quorums: bool,
     pub(crate) expected_alarm: Option<Alarm>,
     /// The timelines of a faulty consumer, whose stream epochs expire.
     pub(crate) faulty_consumer_timelines: BTreeSet<TimelineId>,

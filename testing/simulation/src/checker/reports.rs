@@ -52,11 +52,7 @@ impl World {
                     || Some(&flush_lsn) <= self.disks[&node].truncated_end_lsns.get(&timeline),
                 "P4: node {node} reports flush_lsn {flush_lsn} of {timeline} beyond its disk"
             );
-            let start_lsn = (self.disks.values())
-                .filter(|_| self.history.withholding_node == Some(node))
-                .filter_map(|disk| Some(disk.logs.get(&timeline)?.start_lsn))
-                .fold(log.start_lsn, Ord::max)
-                .min(commit_lsn.max(log.start_lsn));
+            let start_lsn = log.start_lsn;
             let data = log.read_range(start_lsn..commit_lsn).unwrap_or_default();
             self.check_committed("a report", timeline, start_lsn, data);
             // The commit is claimed even if the report's batch has discarded its bytes.

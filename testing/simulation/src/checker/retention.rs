@@ -8,7 +8,7 @@ use crate::world::World;
 
 /// Appends are random, so two logs that agree on this many bytes have the same writer there.
 const COMPARED_SUFFIX_BYTES: u64 = 64;
-/// The observer whose commits rest on no other client's word.
+
 pub(crate) const ACKNOWLEDGEMENT: &str = "an acknowledgement";
 
 impl World {
@@ -38,9 +38,6 @@ impl World {
         lsn: Lsn,
         data: &[u8],
     ) {
-        if self.history.has_false_commits && observer != ACKNOWLEDGEMENT {
-            return;
-        }
         self.check_seal(observer, timeline, lsn + data.len() as u64);
         let log = self.history.committed_logs.entry(timeline).or_default();
         let end_index = lsn.0 as usize + data.len();
@@ -62,12 +59,6 @@ impl World {
 
     /// Checks that two members hold the end of the committed log, counting one whose disk is lost.
     pub(crate) fn check_copies(&self, observer: &str, timeline: TimelineId) {
-        let history = &self.history;
-        if observer != ACKNOWLEDGEMENT
-            && (history.lacks_peer_acknowledgements || history.has_replaced_commits)
-        {
-            return;
-        }
         let end_lsn = self.get_committed_lsn(timeline);
         let Some(spec) = self
             .catalog
@@ -165,12 +156,8 @@ impl World {
     fn has_committed_suffix(&self, node: NodeId, timeline: TimelineId) -> bool {
         let committed = &self.history.committed_logs[&timeline];
         let end_lsn = self.get_committed_lsn(timeline);
-        let byte_count = match self.history.has_mixed_quorums {
-            true => 1,
-            false => COMPARED_SUFFIX_BYTES,
-        };
         self.disks[&node].logs.get(&timeline).is_some_and(|log| {
-            let start_lsn = Lsn(end_lsn.0.saturating_sub(byte_count)).max(log.start_lsn);
+            let start_lsn = Lsn(end_lsn.0.saturating_sub(COMPARED_SUFFIX_BYTES)).max(log.start_lsn);
             log.read_range(start_lsn..end_lsn).is_some_and(|data| {
                 data.iter()
                     .zip(&committed[start_lsn.0 as usize..])

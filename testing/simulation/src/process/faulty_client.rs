@@ -1,7 +1,6 @@
 //! A client whose requests have false values in every field.
 //!
-//! It follows the protocol often enough to win elections. Only in a scenario does it use another
-//! writer's id, or send two contents for one term.
+//! Its tenant is trusted only in scenarios that choose each of its requests.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -131,7 +130,6 @@ impl FaultyClientProcess {
             writer,
             candidacy,
             history: self.history.clone(),
-            signed_votes: Vec::new(),
         }));
         match random.random_range(0..6) {
             0 => vec![vote],
@@ -189,7 +187,6 @@ fn draw_impersonation(random: &mut Random, state: &ReplicaState) -> Vec<RequestB
         writer: (state.writer_promise.writer).unwrap_or(WRITER_ID),
         candidacy: Candidacy::TailRecovery,
         history: state.history.clone(),
-        signed_votes: Vec::new(),
     }));
     let append = RequestBody::Append(Append {
         membership_version: state.membership_version,

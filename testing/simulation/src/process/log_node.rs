@@ -9,7 +9,7 @@ use walbroker_core::protocol::{Request, SessionRole};
 use walbroker_core::{Instant, TimelineId};
 use walbroker_log_node_core::{
     Action, DiskVerification, LogNode, NodeIdentity, SessionId, Startup, TICK_INTERVAL,
-    read_catalog_position,
+    TrustedTenants, read_catalog_position,
 };
 
 use super::catalog::{CatalogFollower, read_catalog};
@@ -77,9 +77,9 @@ impl LogNodeProcess {
         };
         let mut node =
             recover(environment.now, settings, startup, &catalog).expect("stored metadata");
-        let mut vote_key = [id.0 as u8; 32];
-        vote_key[..8].copy_from_slice(&incarnation.boot_count.to_le_bytes());
-        node.set_vote_key(vote_key);
+        if world.settings.trusts_tenants {
+            node.set_trusted_tenants(TrustedTenants::All);
+        }
         if verification != DiskVerification::Verified {
             let disk = world.get_disk_mut(id);
             disk.unsynced_batch = node.poll_write_batch().expect("a new generation is stored");
@@ -242,21 +242,7 @@ impl LogNodeProcess {
             .check_responses(environment.world, id, responses.clone());
         self.stream_epochs
             .check_responses(environment.world, id, responses);
-        for (session, mut responses) in batches {
-            for response in &mut responses {
-                if let walbroker_core::protocol::Response::Reply {
-                    body: walbroker_core::protocol::ReplyBody::Fetched(fetched),
-                    ..
-                } = response
-                {
-                    (environment.world.coverage)
-                        .add_count("fetch.bytes", fetched.data.len() as u64);
-                }
-                if let walbroker_core::protocol::Response::Heartbeat(heartbeat) = response {
-                    heartbeat.accepts_flushed &=
-                        !environment.world.history.lacks_peer_acknowledgements;
-                }
-            }
+        for (session, responses) in batches {
             environment
                 .world
                 .send_packet(Socket(session.0 as usize), Packet::Responses(responses));

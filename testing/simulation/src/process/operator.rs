@@ -86,7 +86,7 @@ impl OperatorProcess {
                 timeline,
                 body: ReplyBody::State(state),
             } if state.progress.is_verified => {
-                // Version 0.3.0 finishes a move at once. Only a slow store may need the barrier.
+                // Only a slow store may need the barrier, so other runs finish a move as early as is safe.
                 let is_slow = |fault: &Fault| matches!(fault, Fault::SlowStore { .. });
                 if let Some(spec) = world.catalog.get_timeline(timeline)
                     && let Some(replacement) = spec.membership.replacement

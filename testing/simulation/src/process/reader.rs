@@ -83,11 +83,7 @@ impl ReaderDriver {
         {
             self.catalog = world.catalog.clone();
         }
-        // A faulty writer can call bytes committed that no quorum has.
-        let min_lsn = match world.history.lacks_peer_acknowledgements {
-            true => spec.start_lsn,
-            false => world.get_committed_lsn(spec.id),
-        };
+        let min_lsn = world.get_committed_lsn(spec.id);
         let id = self
             .reader
             .start_operation(environment.now, spec.id, Operation::FindCommit);

@@ -1,7 +1,6 @@
 //! The actions of a log node that wait for its disk or the object store.
 
 use walbroker_catalog::{AdmissionChange, Change};
-use walbroker_core::protocol::RangeChecksum;
 use walbroker_core::storage::DeletionIntent;
 use walbroker_log_node_core::{Action, Completion, UploadOutcome, WrittenSegment};
 
@@ -56,7 +55,6 @@ fn build_request(
             plan,
             segment,
             may_delegate,
-            is_withheld,
         } => {
             let timeline = plan.timeline;
             let data =
@@ -67,7 +65,7 @@ fn build_request(
                 })?;
             Ok(match may_delegate && !world.draw_store_success(node) {
                 true => StoreRequest::DelegateComparison(timeline, segment, data),
-                false => StoreRequest::CompareSegment(timeline, segment, data, is_withheld),
+                false => StoreRequest::CompareSegment(timeline, segment, data),
             })
         }
         Action::DetachSegments(segments) => Err(Completion::DetachSegments {
@@ -77,9 +75,7 @@ fn build_request(
         Action::Offload { tail, plans } => {
             let (mut data, mut ranges, mut unreadable_indexes) =
                 (Vec::new(), Vec::new(), Vec::new());
-            let mut checksums = Vec::new();
             for (index, plan) in plans.iter().enumerate() {
-                let offset = data.len();
                 if let Some(part) = world.read_or_fetch_plan(node, plan) {
                     data.extend(part);
                     ranges.push((plan.timeline, plan.range.clone()));
@@ -91,10 +87,8 @@ fn build_request(
                         tail,
                         is_stored: false,
                         unreadable_indexes,
-                        checksums,
                     });
                 }
-                checksums.push(RangeChecksum::from_bytes(plan.range.start, &data[offset..]));
             }
             let data = data.into();
             Ok(StoreRequest::PutTail(
@@ -104,7 +98,6 @@ fn build_request(
                     data,
                     ranges,
                     unreadable_indexes,
-                    checksums,
                 },
             ))
         }
@@ -147,7 +140,7 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
     let outcome = match reply {
         StoreReply::Success => UploadOutcome::Stored,
         StoreReply::Conflict => UploadOutcome::Mismatch,
-        StoreReply::Superseded => UploadOutcome::Superseded,
+
         _ => UploadOutcome::Failed,
     };
     match (request, reply) {
@@ -180,7 +173,6 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
             tail,
             is_stored: is_success,
             unreadable_indexes: object.unreadable_indexes.clone(),
-            checksums: object.checksums.clone(),
         }),
         (StoreRequest::ListTails(_), StoreReply::Tails(tails)) => {
             Some(Completion::ListTails(Some(tails)))

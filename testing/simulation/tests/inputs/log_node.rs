@@ -252,7 +252,6 @@ impl Driver<'_> {
                     tail,
                     is_stored: input.take_value(),
                     unreadable_indexes: Vec::new(),
-                    checksums: Vec::new(),
                 },
                 Action::ListTails => Completion::ListTails(Some(Default::default())),
                 Action::ProbeStore => Completion::ProbeStore {

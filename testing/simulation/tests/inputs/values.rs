@@ -116,12 +116,12 @@ generate_with! { input:
 generate_structs! {
     Request { timeline, body }
     Vote { membership_version, term, writer, candidacy }
-    Elected { membership_version, writer, candidacy, history, signed_votes }
+    Elected { membership_version, writer, candidacy, history }
     Append { membership_version, term, lsn, commit_lsn, data }
     Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
     Subscribe { epoch, lsn, term, max_copy_rate, is_read_only }
     Read { request_id, lsn, max_bytes }
-    Fetch { history, commit_lsn, end_lsn, max_bytes, held_lsn }
+    Fetch { history, commit_lsn, end_lsn, max_bytes }
     LeaseRequest { request_id, membership_version, epoch, is_probe, is_renewal, incarnation }
     TermStart { term, lsn }
     TermPromise { term, writer }
@@ -132,13 +132,11 @@ generate_structs! {
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
         is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover,
-        external_consumer, signed_vote, catalog_version, opened_term
+        external_consumer,  catalog_version, opened_term
     }
-    PeerFlushed { membership_version, term, checksum }
-    RangeChecksum { start_lsn, end_lsn, start_checksum, end_checksum }
     Exclusion { node, generation, partner }
     Flushed { membership_version, term, flush_lsn }
-    Fetched { state, lsn, data, checksum }
+    Fetched { state, lsn, data }
     LeaseReply { request_id, is_granted, promise, uploaded_lsn, stored_segments }
     Refused { tag, refusal }
     Incarnation { generation, boot_count }
@@ -165,7 +163,7 @@ generate_enums! {
         Append(value), Append(value), Append(value), Append(value), Append(value), Vote(value),
         Elected(value), Elected(value), Subscribe(value), Unsubscribe(value), Credit(value),
         Recover(value), GetState, Read(value), Fetch(value), Lease(value), Uploaded(value),
-        Reserve(value), Flushed(value), Forwarded(value)
+        Reserve(value), Forwarded(value)
     }
     ReplyBody { Fetched(value), Fetched(value), Voted(value), Flushed(value), Lease(value), Refused(value) }
     Refusal {

@@ -3,7 +3,6 @@
 //! The network is implicit. A request can reach a replica at any time after it could first be
 //! sent, any number of times, and a writer can use any subset of its replies at any later time.
 
-mod confirmation;
 mod exclusion;
 
 use smallvec::SmallVec;
@@ -65,8 +64,6 @@ struct Replication {
     has_restore: bool,
     has_move: bool,
     has_catch_up: bool,
-    /// This node confirms no commit. It truncates one when it follows a peer's pruned history.
-    unconfirming_node: Option<usize>,
     exclusion: Option<ExclusionSettings>,
     defect: Option<Defect>,
 }
@@ -215,7 +212,7 @@ impl Replica {
             history: acceptor.history.clone(),
             promise: acceptor.promise,
             writer_promise: acceptor.writer_promise,
-            opened_term: Some(acceptor.opened_term),
+            opened_term: acceptor.opened_term,
             // Zero disables the alarm, which would hide a loss from the model.
             witnessed_lsn: Lsn(0),
             stream_epoch: Default::default(),
@@ -225,19 +222,12 @@ impl Replica {
             grant_remaining_millis: None,
             exclusion: None,
             takeover: None,
-            signed_vote: Default::default(),
             alarm: None,
         }
     }
 }
 
 impl Replication {
-    fn confirm_commit(&self, acceptor: &mut Acceptor, node: usize) {
-        if self.unconfirming_node != Some(node) {
-            acceptor.confirm_commit(acceptor.commit_lsn);
-        }
-    }
-
     fn deliver_request(
         &self,
         state: &mut State,
@@ -290,13 +280,12 @@ impl Replication {
                         writer: id,
                         candidacy,
                         history: history.clone(),
-                        signed_votes: Vec::new(),
                     })
                     .ok()?;
                 disk.truncate_log();
                 disk.acceptor
                     .advance_commit(term, Lsn(commit.unwrap_or(0) as u64));
-                self.confirm_commit(&mut disk.acceptor, node);
+                disk.acceptor.prune_history(Lsn(u64::MAX));
                 flushes[node] = Some((disk.log.len(), replica.generations));
             }
             (Step::Append { .. }, Phase::Leading { log, flushes, .. }) => {
@@ -420,13 +409,13 @@ impl Replication {
             }
         };
         if is_accepted {
-            disk.acceptor.follow_donor(&answer);
+            disk.acceptor.adopt_history(&answer.history);
             disk.truncate_log();
             disk.copy_next_byte(&source.disk.log);
         }
         disk.acceptor
             .advance_commit(answer.history.get_term(), source.disk.acceptor.commit_lsn);
-        self.confirm_commit(&mut disk.acceptor, node);
+        disk.acceptor.prune_history(Lsn(u64::MAX));
         if replica.reconciliation.is_none() {
             disk.takeover.try_complete(&disk.acceptor);
         }
@@ -452,7 +441,6 @@ impl Replication {
         {
             disk = state.replicas[node].disk.clone();
             (disk.acceptor.end_lsn, disk.acceptor.commit_lsn) = (Lsn(0), Lsn(0));
-            disk.acceptor.confirmed_lsn = Lsn(0);
             disk.truncate_log();
         }
         disk.takeover = Takeover::new(disk.takeover.completed);
@@ -726,15 +714,6 @@ impl Model for Replication {
                     })
                 },
             ),
-            Property::<Self>::sometimes("an unconfirmed commit is truncated", |model, state| {
-                model.unconfirming_node.is_none_or(|node| {
-                    let get_commit_lsn =
-                        |state: &State| state.replicas[node].disk.acceptor.commit_lsn;
-                    let donor = (node + 1) % 3;
-                    (model.next_state(state, Step::Fetch { node, donor }))
-                        .is_some_and(|next| get_commit_lsn(&next) < get_commit_lsn(state))
-                })
-            }),
             Property::<Self>::sometimes(
                 "the last writer commits after every fault",
                 |model, state| {
@@ -766,7 +745,6 @@ const BASE: Replication = Replication {
     has_restore: false,
     has_move: false,
     has_catch_up: false,
-    unconfirming_node: None,
     exclusion: None,
     defect: None,
 };
@@ -804,10 +782,9 @@ fn catch_up_is_safe() {
 }
 
 #[test]
-fn truncation_of_unconfirmed_commits_is_safe() {
+fn catch_up_with_pruned_histories_is_safe() {
     check_model(Replication {
         max_log_bytes: 3,
-        unconfirming_node: Some(0),
         ..CATCH_UP
     })
     .assert_properties();

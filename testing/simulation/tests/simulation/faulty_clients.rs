@@ -1,5 +1,7 @@
+//! Clients with false values: random ones of a tenant, and single ones of a trusted writer.
+
 use walbroker_core::protocol::{Append, Candidacy, Elected, RequestBody};
-use walbroker_core::{Lsn, MembershipVersion, Term, TermHistory, WriterId};
+use walbroker_core::{Lsn, MembershipVersion, Term, TermHistory, TermStart, WriterId};
 use walbroker_simulation::*;
 
 use crate::scenario::*;
@@ -35,6 +37,7 @@ fn no_sequence_of_writer_requests_disables_a_timeline_or_loses_a_commit() {
         simulation.start_node(FAULTY_WRITER);
         write_beside_faulty_client(&mut simulation, 1 + seed as u32 % 60 * 3);
         simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+        assert_eq!(simulation.get_count("writer.Opened"), 1);
         commit_count += simulation.get_count("writer.Committed");
         simulation.stop_node(WRITER, Shutdown::Crash);
         // Whatever a false message has left must not block a reconciliation either.
@@ -74,13 +77,20 @@ pub(crate) fn build_faulty_election(candidacy: Candidacy, end_lsn: Lsn) -> Reque
         candidacy,
         history: (TermHistory::default().start_term(Term(1), Lsn(0)))
             .start_term(FAULTY_TERM, end_lsn),
-        signed_votes: Vec::new(),
     }))
 }
 
+pub(crate) fn start_trusting_scenario(seed: u64) -> Simulation {
+    start_scenario_with(SimulationSettings {
+        seed,
+        trusts_tenants: true,
+        ..SimulationSettings::default()
+    })
+}
+
 /// Lets the faulty client win [`FAULTY_TERM`] after 100 committed bytes.
-pub(crate) fn start_faulty_term(seed: u64, candidacy: Candidacy) -> Simulation {
-    let mut simulation = start_scenario(seed);
+fn start_faulty_term(seed: u64, candidacy: Candidacy) -> Simulation {
+    let mut simulation = start_trusting_scenario(seed);
     let end_lsn = simulation.commit_bytes(100);
     simulation.run_seconds(1);
     simulation.send_faulty_request(TIMELINE, build_faulty_election(candidacy, end_lsn));
@@ -136,29 +146,48 @@ fn false_commit_raises_no_alarm_on_a_replica_that_reboots_beside_verified_peers(
     check_timeline_is_usable(&mut simulation);
 }
 
+/// The checker fails on any alarm, and on any change of an acknowledged byte.
 #[test]
-fn elected_client_cannot_replace_acknowledged_bytes_on_a_lagging_replica() {
-    let (mut simulation, lagging) = (start_scenario(0), MEMBERS[0]);
-    simulation.add_fault(Fault::Isolation(lagging));
-    let end_lsn = simulation.commit_bytes(100);
-    // The restart discards the append in flight.
-    simulation.stop_node(WRITER, Shutdown::Crash);
-    simulation.restart_node(lagging, Shutdown::Crash);
-    simulation.stop_node(BROKER, Shutdown::Crash);
-    simulation.remove_fault(Fault::Isolation(lagging));
-    let elected = Elected {
-        membership_version: MembershipVersion(1),
-        writer: WriterId(0),
-        candidacy: Candidacy::Open,
-        history: (TermHistory::default().start_term(Term(1), Lsn(0)))
-            .start_term(FAULTY_TERM, end_lsn),
-        signed_votes: Vec::new(),
+fn no_single_request_of_a_trusted_writer_disables_a_timeline() {
+    let build_election = |entries: &[(u64, u64)]| {
+        let entries = entries.iter().map(|&(term, lsn)| TermStart {
+            term: Term(term),
+            lsn: Lsn(lsn),
+        });
+        RequestBody::Elected(Box::new(Elected {
+            membership_version: MembershipVersion(1),
+            writer: WriterId(0),
+            candidacy: Candidacy::Open,
+            history: TermHistory::from_entries(entries).unwrap(),
+        }))
     };
-    // The append waits behind the announcement, and so precedes the replica's fetch.
-    simulation.send_faulty_request(TIMELINE, RequestBody::Elected(Box::new(elected)));
-    send_faulty_append(&mut simulation, 0, 100, &[7; 100]);
-    simulation.wait_until(5, |simulation| {
-        (simulation.get_progress(lagging, TIMELINE)).is_some_and(|it| it.term == FAULTY_TERM)
-    });
-    simulation.check_recovery();
+    let mut requests = vec![
+        build_election(&[]),
+        build_election(&[(1, 0), (1 << 40, 100)]),
+    ];
+    for lsn in [1, 50, 101, 5000, 1 << 62, u64::MAX] {
+        requests.extend([
+            build_election(&[(10, lsn)]),
+            build_election(&[(1, 0), (10, lsn)]),
+            build_election(&[(5, 0), (10, lsn)]),
+            build_faulty_append(lsn, lsn, &[]),
+            build_faulty_append(100, lsn, &[]),
+        ]);
+    }
+    for (index, request) in requests.iter().enumerate() {
+        for (recipient_count, reboot_count) in [(1, 0), (1, 1), (3, 0), (3, 1), (3, 3)] {
+            println!("{request:?}, recipient_count {recipient_count}, reboot_count {reboot_count}");
+            let mut simulation = start_faulty_term(index as u64, Candidacy::Open);
+            for &node in &MEMBERS[..recipient_count] {
+                simulation.send_faulty_request_to(node, TIMELINE, request.clone());
+            }
+            simulation.run_for(std::time::Duration::from_millis(100));
+            simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+            for &node in &MEMBERS[..reboot_count] {
+                simulation.restart_node(node, Shutdown::PowerLoss);
+            }
+            simulation.run_seconds(5);
+            check_timeline_is_usable(&mut simulation);
+        }
+    }
 }

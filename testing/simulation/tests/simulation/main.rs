@@ -1,15 +1,14 @@
 //! Handwritten scenarios and a fixed set of random seeds. The checkers observe all of them.
 
 mod busy_replicas;
-mod commit_quorum;
 mod comparison;
-mod crash_comparison;
 mod deletion;
 mod disk_pressure;
 mod elections;
 mod exclusion;
 mod faulty_clients;
-mod faulty_writers;
+mod offloaded_commits;
+mod partial_links;
 mod reads;
 mod recovery;
 mod replacement;
@@ -20,6 +19,7 @@ mod slow_store;
 mod streaming;
 mod subscriptions;
 mod tail_extents;
+mod tenants;
 mod time_limits;
 mod trimming;
 mod unequal_budgets;

@@ -46,11 +46,8 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
     let end_lsn = positions.max().unwrap_or_default().end_lsn;
     let witnessed_lsns = states.iter().map(|state| state.witnessed_lsn);
     let witnessed_lsn = witnessed_lsns.max().unwrap_or_default();
-    let has_blocked_rebuild = (states.iter())
-        .any(|it| !it.progress.is_verified && it.alarm == Some(Alarm::SegmentMismatch));
     ensure!(
         witnessed_lsn > end_lsn
-            || has_blocked_rebuild
             || states
                 .iter()
                 .any(|state| state.alarm == Some(Alarm::LogLost)),
@@ -71,15 +68,9 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
             "the best log ends at LSN {end_lsn}, but bytes up to LSN {copied_lsn} were uploaded or applied: copy what you need to a new timeline"
         );
     }
-    let consequence = match has_blocked_rebuild && witnessed_lsn <= end_lsn {
-        true => {
-            "the replicas have different contents, of which a lost disk may have served either. To continue with any one, and then rebuild the consumer"
-        }
-        false => "a higher LSN was called committed. If that was false, or you accept the loss",
-    };
     ensure!(
         arguments.end_lsn == Some(end_lsn),
-        "the best log ends at LSN {end_lsn}, and {consequence}, add --end-lsn {end_lsn}"
+        "the best log ends at LSN {end_lsn}, and a higher LSN was called committed. If that was false, or you accept the loss, add --end-lsn {end_lsn}"
     );
 
     // During the first pass, an unverified replica can learn the LSN again from a later one.

@@ -156,7 +156,6 @@ impl ScriptedNode {
                 is_draining: self.is_draining,
                 incarnation: Default::default(),
                 is_recovering: self.is_recovering,
-                accepts_flushed: false,
                 is_idle: false,
                 upload_limit: None,
             }));
@@ -297,7 +296,6 @@ impl Fixture {
                         load: NodeLoad::default(),
                         is_draining: node.is_draining,
                         is_recovering: node.is_recovering,
-                        accepts_flushed: false,
                         is_idle: false,
                         upload_limit: None,
                         incarnation: Default::default(),

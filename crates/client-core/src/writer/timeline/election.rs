@@ -1,7 +1,7 @@
 //! Winning a term, and choosing the log that it adopts.
 
 use walbroker_core::protocol::{Candidacy, ReplicaState};
-use walbroker_core::{Lsn, Membership, Term};
+use walbroker_core::{Lsn, Term};
 
 use super::{Phase, Replica, TimelineWriter, Unanimity};
 use crate::writer::{Context, WriterError};
@@ -19,7 +19,6 @@ impl TimelineWriter {
             witnessed_lsn: self.commit_lsn,
         };
         self.unanimity = Unanimity::NoVote;
-        self.signed_votes.clear();
         self.reset_replicas(context);
     }
 
@@ -49,12 +48,6 @@ impl TimelineWriter {
             return Ok(());
         };
         self.replicas[index].refusal = None;
-        if !vote.signed_vote.is_empty() && !self.signed_votes.contains(&vote.signed_vote) {
-            // A slice would keep its whole receive buffer in memory.
-            self.signed_votes
-                .insert(0, vote.signed_vote.to_vec().into());
-            self.signed_votes.truncate(Membership::MAX_NODE_COUNT);
-        }
         *witnessed_lsn = vote.witnessed_lsn.max(*witnessed_lsn);
         let best = match best_vote {
             Some(best) if best.get_position() >= vote.get_position() => best,

@@ -85,8 +85,6 @@ pub(super) struct TimelineWriter {
     led_terms: Vec<Term>,
     phase: Phase,
     unanimity: Unanimity,
-    /// Those of the current term, until a quorum follows it.
-    signed_votes: Vec<Bytes>,
     replicas: [Replica; Membership::MAX_NODE_COUNT],
     /// The chunks that end above `commit_lsn`, each with its LSN. A quiet timeline's only chunk is
     /// inline, where a prefetch of the timeline covers it.
@@ -124,7 +122,6 @@ impl TimelineWriter {
             led_terms: Vec::new(),
             phase: Phase::Abandoned,
             unanimity: Unanimity::NoVote,
-            signed_votes: Vec::new(),
             replicas: Default::default(),
             buffer: SmallVec::new(),
             end_lsn: Lsn(0),
@@ -208,16 +205,11 @@ impl TimelineWriter {
             }
             Phase::Leading { history, .. } => {
                 let history = history.clone();
-                let signed_votes = match self.replicas[index].refusal.as_deref() {
-                    Some(Refusal::Unavailable(_)) => self.signed_votes.clone(),
-                    _ => Vec::new(),
-                };
                 send(RequestBody::Elected(Box::new(Elected {
                     membership_version,
                     writer,
                     candidacy,
                     history,
-                    signed_votes,
                 })));
                 let limited = &mut self.replicas[index].limited;
                 let is_limited = limited.is_some() && context.flow.is_credit_enabled(node);
@@ -448,7 +440,6 @@ impl TimelineWriter {
         let (term, was_adopting) = (self.term, adoption_deadline.take().is_some());
         if was_adopting {
             self.contention = Contention::default();
-            self.signed_votes = Vec::new();
         }
         if was_adopting && !matches!(self.candidacy, Candidacy::Reopen(_)) {
             self.finish_opening(context, commit_lsn);

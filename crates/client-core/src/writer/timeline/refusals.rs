@@ -19,7 +19,10 @@ impl TimelineWriter {
                 writer_promise,
             } => return self.handle_stale_term(context, index, promised_term, writer_promise),
             Refusal::StaleMembership(membership) => self.update_membership(context, membership),
-            Refusal::PermissionDenied | Refusal::TooLarge { .. } | Refusal::Malformed(_) => {
+            Refusal::PermissionDenied
+            | Refusal::UntrustedTenant(_)
+            | Refusal::TooLarge { .. }
+            | Refusal::Malformed(_) => {
                 return Err(WriterError::Refused(refusal));
             }
             // The replica has become verified.

@@ -36,6 +36,10 @@ convert_with! {
             }
             _ => None,
         },
+        untrusted_tenant: match refusal {
+            Self::UntrustedTenant(tenant) => Some(tenant.0),
+            _ => None,
+        },
         reason: refusal.into_wire(),
     },
     |wire| match Self::from_wire(wire.reason)? {
@@ -45,6 +49,10 @@ convert_with! {
                 bytes_per_second: limit.bytes_per_second,
             },
             None => Self::Backpressure,
+        },
+        Self::Malformed(cause) => match wire.untrusted_tenant {
+            Some(tenant) => Self::UntrustedTenant(TenantId(tenant)),
+            None => Self::Malformed(cause),
         },
         refusal => refusal,
     }
@@ -67,6 +75,7 @@ impl Convert<Reason> for Refusal {
                 writer_promise: writer_promise.into_wire(),
             }),
             Self::Backpressure | Self::RateLimited { .. } => Reason::Unavailable(self.to_string()),
+            Self::UntrustedTenant(_) => Reason::Malformed(self.to_string()),
             Self::NotElected => Reason::NotElected(LogEmpty {}),
             Self::LsnGap { lsn, end_lsn } => Reason::LsnGap(log_refusal::LsnGap {
                 lsn: lsn.0,

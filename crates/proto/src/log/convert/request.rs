@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use walbroker_core::Lsn;
 use walbroker_core::protocol::{
-    Append, Candidacy, Elected, Fetch, Hello, LeaseRequest, PeerFlushed, RangeChecksum, Read,
-    Request, RequestBody, Reserve, SessionRole, Subscribe, Vote,
+    Append, Candidacy, Elected, Fetch, Hello, LeaseRequest, Read, Request, RequestBody, Reserve,
+    SessionRole, Subscribe, Vote,
 };
 
 use super::{Convert, MalformedMessage};
@@ -16,14 +16,12 @@ use crate::v1::{self, log_request};
 convert_structs! {
     Request => v1::LogRequest { timeline, body }
     Vote => log_request::Vote { membership_version, term, writer, candidacy }
-    Elected => log_request::Elected { membership_version, writer, candidacy, history, signed_votes }
+    Elected => log_request::Elected { membership_version, writer, candidacy, history }
     Append => log_request::Append { membership_version, term, lsn, commit_lsn, data }
     Reserve => log_request::Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
     Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate, is_read_only }
     Read => log_request::Read { request_id, lsn, max_bytes }
-    Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes, held_lsn }
-    PeerFlushed => log_request::Flushed { membership_version, term, checksum }
-    RangeChecksum => v1::LogRangeChecksum { start_lsn, end_lsn, start_checksum, end_checksum }
+    Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes }
     LeaseRequest => log_request::Lease { request_id, membership_version, epoch, is_probe, is_renewal, incarnation }
 }
 
@@ -31,7 +29,7 @@ convert_variants! {
     RequestBody => log_request::Body {
         unit: ;
         tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
-            Reserve, Uploaded, Flushed, Forwarded;
+            Reserve, Uploaded, Forwarded;
         custom: [GetState] = [GetState(log_request::GetState { change: None })],
             [ResetWitness(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ResetWitnessLsn(lsn)) })],
             [ReportLoss(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::LostLsn(lsn)) })],

@@ -3,7 +3,7 @@
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{
-    Alarm, AppendCredit, Fetched, Flushed, Forward, Heartbeat, LeaseReply, PeerStatus, ReadReply,
+    Alarm, AppendCredit, Fetched, Flushed, Heartbeat, LeaseReply, PeerStatus, ReadReply,
     ReplicaState, ReplyBody, Reserved, Response, StreamData, UploadLimit,
 };
 use walbroker_core::rules::Exclusion;
@@ -13,9 +13,8 @@ use crate::v1::log_response::{self, Body};
 use crate::v1::{self, log_replica_state};
 
 convert_structs! {
-    Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, is_idle, upload_limit, accepts_flushed }
-    PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes, suspect_nodes, vote_key }
-    Forward => log_response::Forward { peer, message }
+    Heartbeat => log_response::Heartbeat { load, is_draining, incarnation, is_recovering, is_idle, upload_limit }
+    PeerStatus => log_response::PeerStatus { stored_generation, responsive_nodes, silent_nodes, suspect_nodes }
     Exclusion => v1::LogExclusion { node, generation, partner }
     UploadLimit => log_response::UploadLimit { backlog_bytes, upload_millis }
     Flushed => log_response::Flushed { term, flush_lsn, membership_version }
@@ -23,7 +22,7 @@ convert_structs! {
     Reserved => log_response::Reserved { term, end_lsn, is_limited }
     StreamData => log_response::Data { epoch, term, lsn, commit_lsn, data }
     ReadReply => log_response::Read { request_id, commit_lsn, data }
-    Fetched => log_response::Fetched { state, lsn, data, checksum }
+    Fetched => log_response::Fetched { state, lsn, data }
     LeaseReply => log_response::Lease { request_id, is_granted, promise, uploaded_lsn, stored_segments }
     Progress => log_replica_state::Progress {
         flush_lsn, commit_lsn, uploaded_lsn, page_durable_lsn, start_lsn, term, lease, is_verified
@@ -31,7 +30,7 @@ convert_structs! {
     ReplicaState => v1::LogReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn,
         stream_epoch, is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion,
-        takeover, external_consumer, signed_vote, catalog_version, opened_term
+        takeover, external_consumer,  catalog_version, opened_term
     }
 }
 
@@ -100,10 +99,6 @@ impl Convert<v1::LogResponse> for Response {
             .body
             .ok_or(MalformedMessage::Missing("response body"))?
         {
-            Body::Generations(log_response::Generations {
-                forward: Some(inner),
-                ..
-            }) => ReplyBody::Forward(Convert::from_wire(inner)?),
             Body::Generations(inner) => {
                 return match inner.peer_status {
                     Some(status) => Convert::from_wire(status).map(Self::PeerStatus),
@@ -139,9 +134,5 @@ fn encode_reply(body: ReplyBody) -> Body {
         ReplyBody::Fetched(inner) => Body::Fetched(inner.into_wire()),
         ReplyBody::Lease(inner) => Body::Lease(inner.into_wire()),
         ReplyBody::Refused(inner) => Body::Refused(inner.into_wire()),
-        ReplyBody::Forward(inner) => Body::Generations(log_response::Generations {
-            forward: Some(inner.into_wire()),
-            ..Default::default()
-        }),
     }
 }

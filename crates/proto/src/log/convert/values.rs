@@ -66,6 +66,8 @@ convert_required!(TimelineId => v1::Id);
 convert_required!(ClusterId => v1::Id);
 convert_required!(NodeLoad => v1::NodeLoad);
 
+convert_required!(Term => u64);
+
 convert_structs! {
     StreamEpoch => v1::LogStreamEpoch { claim, counter }
     Incarnation => v1::LogIncarnation { generation, boot_count }

@@ -27,7 +27,7 @@ pub(super) struct ExclusionSettings {
     pub(super) has_undetected_restore: bool,
     /// The operator may declare the disk of `node` lost, although it works.
     pub(super) has_declaration: bool,
-    /// `node` reboots too, and stays excluded when it starts. Otherwise it runs version 0.3.0.
+    /// `node` reboots too, and stays excluded when it starts.  Its absence keeps a model small.
     pub(super) has_restarts: bool,
     /// The only node that loses its disk during a move.
     pub(super) lost_node: usize,

@@ -1,4 +1,4 @@
-//! A restarted replica must compare bytes that its peers have offloaded to a failing store.
+//! A crashed replica commits its bytes again although its peers have offloaded them to a failing store.
 
 use std::time::Duration;
 
@@ -54,7 +54,7 @@ fn restore_store(simulation: &mut Simulation) {
 }
 
 /// The last member crashes directly after a commit. Its peers store the whole segment, and free its
-/// checkpointed prefix without a tail object, so they have no checksum of it.
+/// checkpointed prefix without a tail object.
 fn restart_beside_a_stored_prefix() -> Simulation {
     let mut simulation = start_small_disks(64 * SEGMENT_BYTES);
     simulation.add_fault(Fault::Store(MEMBERS[2], StoreFault::Refusal));
@@ -79,7 +79,7 @@ fn restart_beside_a_stored_prefix() -> Simulation {
 }
 
 #[test]
-fn failing_comparison_does_not_block_catch_up() {
+fn unreadable_prefix_of_the_peers_does_not_block_catch_up() {
     let mut simulation = restart_beside_a_stored_prefix();
     assert_eq!(
         simulation.get_disk_range(MEMBERS[2], TIMELINE).end.0,
@@ -92,18 +92,14 @@ fn failing_comparison_does_not_block_catch_up() {
 }
 
 #[test]
-fn known_issue_comparison_of_a_stored_prefix_after_a_crash_needs_the_store() {
+fn crashed_replica_commits_a_prefix_that_its_peers_have_freed_without_the_store() {
     let mut simulation = restart_beside_a_stored_prefix();
-    let commit_lsn = get_commit_lsn(&simulation);
+    assert_eq!(get_commit_lsn(&simulation), Lsn(SEGMENT_BYTES));
     restore_store(&mut simulation);
-    assert!(
-        commit_lsn < Lsn(900),
-        "known issue no longer shows: a restarted replica serves bytes that its peers have trimmed within a segment; remove it from docs/known-issues.md and invert this test"
-    );
 }
 
 #[test]
-fn crashed_replica_compares_offloaded_bytes_and_follows_a_missed_term_without_the_store() {
+fn crashed_replica_commits_offloaded_bytes_and_follows_a_missed_term_without_the_store() {
     for crash_delay in [0, 7].map(Duration::from_secs) {
         for writer in [WRITER, RIVAL_WRITER] {
             let mut simulation = restart_during_store_outage(crash_delay, writer);
@@ -117,7 +113,7 @@ fn crashed_replica_compares_offloaded_bytes_and_follows_a_missed_term_without_th
 }
 
 #[test]
-fn offloaded_checksums_cover_several_extents_and_survive_restarts() {
+fn crashed_replica_commits_several_offloaded_extents_beside_restarted_peers() {
     let mut simulation = start_small_disks(700);
     let is_offloaded = |it: &Simulation, node| {
         it.get_disk_range(node, TIMELINE).start == it.get_committed_lsn(TIMELINE)

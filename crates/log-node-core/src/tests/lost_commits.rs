@@ -4,29 +4,22 @@ use walbroker_core::{Lsn, Term};
 
 use super::fixture::*;
 
-/// Only two lost disks let a later term drop what two replicas have called committed.
+/// Only two lost disks let a later term drop committed bytes.
 #[test]
-fn replica_keeps_confirmed_bytes_that_a_later_term_lacks() {
+fn replica_keeps_committed_bytes_that_a_later_term_lacks() {
     let mut cluster = Cluster::start();
     let sessions = cluster.open_writer();
     for session in sessions {
         cluster.send_request(session, build_append());
     }
     cluster.run_millis(500);
-    // A vote makes the replica ask for the states that confirm the commit.
-    cluster.send_request(sessions[0], build_vote(2));
     let mut state = cluster.fetch_state(NODES[1], TIMELINE);
     state.history = state.history.start_term(Term(2), Lsn(40));
     let progress = &mut state.progress;
     (progress.term, progress.flush_lsn, progress.commit_lsn) = (Term(2), Lsn(40), Lsn(40));
     let offer_shorter_log = |cluster: &mut Cluster| {
         let (state, lsn, data) = (state.clone(), Lsn(40), Default::default());
-        let body = ReplyBody::Fetched(Box::new(Fetched {
-            state,
-            lsn,
-            data,
-            checksum: None,
-        }));
+        let body = ReplyBody::Fetched(Box::new(Fetched { state, lsn, data }));
         let responses = vec![Response::Reply {
             timeline: TIMELINE,
             body,

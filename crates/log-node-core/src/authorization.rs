@@ -1,0 +1,113 @@
+//! Which session may send which request.
+//!
+//! Replicas believe their writer's elections, bytes and commits. A session that is restricted to a
+//! tenant may therefore send those only if the operator trusts that tenant.
+
+use std::collections::BTreeSet;
+
+use walbroker_catalog::ConsumerSpec;
+use walbroker_core::protocol::{Candidacy, Refusal, RequestBody, RequestTag, SessionRole};
+use walbroker_core::{NodeId, TenantId};
+
+use super::context::Context;
+use super::replica::Replica;
+
+/// The tenants that may run the replication protocol with their own certificates. By default, none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TrustedTenants {
+    Listed(BTreeSet<TenantId>),
+    All,
+}
+
+impl Default for TrustedTenants {
+    fn default() -> Self {
+        Self::Listed(BTreeSet::new())
+    }
+}
+
+impl TrustedTenants {
+    fn contains(&self, tenant: TenantId) -> bool {
+        match self {
+            Self::Listed(tenants) => tenants.contains(&tenant),
+            Self::All => true,
+        }
+    }
+}
+
+/// A tenant's session cannot distinguish another tenant's timeline from an unknown one.
+pub(super) fn is_visible(replica: &Replica, role: SessionRole) -> bool {
+    match role {
+        SessionRole::Client { tenant } | SessionRole::Consumer { tenant, .. } => {
+            tenant.is_none_or(|tenant| tenant == replica.spec.tenant)
+        }
+        SessionRole::Peer { .. } => true,
+    }
+}
+
+pub(super) fn authorize_request(
+    replica: &Replica,
+    context: &mut Context,
+    role: SessionRole,
+    body: &RequestBody,
+    is_permitted_consumer: impl Fn(NodeId) -> bool,
+) -> Result<(), Refusal> {
+    if !is_visible(replica, role) {
+        return Err(Refusal::UnknownTimeline);
+    }
+    let unassigned_node = match (role, body) {
+        // A seal is permanent, so it needs an administrator.
+        (SessionRole::Client { tenant: Some(_) }, _) if is_seal_request(body) => {
+            return Err(Refusal::PermissionDenied);
+        }
+        (
+            SessionRole::Client {
+                tenant: Some(tenant),
+            },
+            _,
+        ) if matches!(body.get_tag(), RequestTag::Write(_))
+            && !context.trusted_tenants.contains(tenant) =>
+        {
+            return Err(Refusal::UntrustedTenant(tenant));
+        }
+        // Any log node may coordinate the replacement of a dead one.
+        (SessionRole::Peer { .. }, RequestBody::GetState) => None,
+        (SessionRole::Peer { .. }, RequestBody::ReportLoss(_)) => None,
+        (SessionRole::Peer { node, .. }, _) if !replica.spec.membership.contains(node) => {
+            Some(node)
+        }
+        // A shard's previous owner ends its stream. The request affects only its own session.
+        (SessionRole::Consumer { .. }, RequestBody::Unsubscribe(_)) => None,
+        (SessionRole::Consumer { node, .. }, _)
+            if replica.consumer_node != Some(node) && !is_permitted_consumer(node) =>
+        {
+            Some(node)
+        }
+        _ => None,
+    };
+    if let Some(node) = unassigned_node {
+        context.needs_catalog = true;
+        return Err(Refusal::Unavailable(format!(
+            "its catalog does not assign the timeline to node {node}"
+        )));
+    }
+    Ok(())
+}
+
+/// Any page server may follow a shard. It could assign itself that shard anyway, and a check of the
+/// named follower would race with every shard move.
+pub(super) fn is_follower_request(replica: &Replica, body: &RequestBody) -> bool {
+    match body {
+        RequestBody::Subscribe(subscribe) => replica.is_follower_epoch(subscribe.epoch),
+        RequestBody::Recover(_) => matches!(replica.spec.consumer, ConsumerSpec::Shard(_)),
+        _ => false,
+    }
+}
+
+fn is_seal_request(body: &RequestBody) -> bool {
+    let (candidacy, term) = match body {
+        RequestBody::Vote(vote) => (vote.candidacy, vote.term),
+        RequestBody::Elected(elected) => (elected.candidacy, elected.history.get_term()),
+        _ => return false,
+    };
+    candidacy == Candidacy::TailRecovery && term.is_sealed()
+}

@@ -1,0 +1,71 @@
+//! What a replica knows to be committed.
+//!
+//! `acceptor.commit_lsn` ends the committed bytes of this log, and never falls. `witnessed.lsn` is the
+//! highest commit known anywhere, so a best log that ends below it has lost data.
+
+use walbroker_core::protocol::{Alarm, Refusal};
+use walbroker_core::{Lsn, Term, TermHistory};
+
+use super::Replica;
+use crate::context::Context;
+
+/// Limits the committed terms that a history keeps for offloaded bytes. Every state carries them.
+const MAX_KEPT_TERM_COUNT: usize = 16;
+
+impl Replica {
+    /// Learns that `term` was elected, and that `commit_lsn` was committed in it or earlier.
+    pub(super) fn learn_commit(&mut self, term: Term, commit_lsn: Lsn) {
+        let commit_lsn = self.acceptor.history.limit_commit(term, commit_lsn);
+        self.witnessed.term = self.witnessed.term.max(term);
+        self.witnessed.lsn = self.witnessed.lsn.max(commit_lsn);
+        self.acceptor.advance_commit(term, commit_lsn);
+        if self.acceptor.history.as_slice().len() > 1 {
+            self.acceptor.prune_history(self.find_history_lsn());
+        }
+    }
+
+    /// Learns a request's `commit_lsn` only as far as the log reaches. One invalid value would
+    /// otherwise be stored as evidence of a loss, and stop the timeline.
+    pub(super) fn learn_held_commit(&mut self, term: Term, commit_lsn: Lsn) {
+        self.learn_commit(term, commit_lsn.min(self.acceptor.end_lsn));
+    }
+
+    /// Returns the LSN from which the history is kept. Without a common term, a peer that holds the
+    /// offloaded bytes would have to fetch them again, which needs the store.
+    fn find_history_lsn(&self) -> Lsn {
+        let start_lsn = self.log.get_start_lsn();
+        if start_lsn == self.get_trimmed_lsn() {
+            return Lsn(u64::MAX);
+        }
+        let mut entries = self.acceptor.history.as_slice().iter();
+        let oldest = entries.nth_back(MAX_KEPT_TERM_COUNT - 1);
+        oldest.map_or(start_lsn, |entry| start_lsn.max(entry.lsn + 1))
+    }
+
+    /// Learns that the log lacks committed bytes up to `lsn`, which a removed node holds.
+    pub(crate) fn record_loss(&mut self, context: &mut Context, lsn: Lsn) {
+        self.record_missing_commit(context, lsn);
+        self.raise_alarm(context, Alarm::LogLost);
+    }
+
+    /// Stores that `lsn`, which is beyond this log, is committed.
+    pub(super) fn record_missing_commit(&mut self, context: &mut Context, lsn: Lsn) {
+        self.witnessed.lsn = self.witnessed.lsn.max(lsn);
+        self.overdue.lsn = self.witnessed.lsn;
+        self.log.save_metadata(context);
+    }
+
+    /// Refuses a later log that lacks committed bytes, of which this replica may have the last copy.
+    pub(super) fn check_committed_bytes(&self, history: &TermHistory) -> Result<(), Refusal> {
+        let (own_history, commit_lsn) = (&self.acceptor.history, self.acceptor.commit_lsn);
+        if history.get_term() > own_history.get_term()
+            && own_history.is_contradicted(commit_lsn, history)
+        {
+            return Err(Refusal::Unavailable(format!(
+                "term {} has replaced bytes that were committed up to LSN {commit_lsn}",
+                history.get_term()
+            )));
+        }
+        Ok(())
+    }
+}
