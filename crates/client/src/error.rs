@@ -127,7 +127,9 @@ impl ClientError {
         error: WriterError,
     ) -> Self {
         match error {
-            WriterError::NotOpen => Self::NotOpen(timeline),
+            WriterError::NotOpen
+            | WriterError::Interrupted { .. }
+            | WriterError::UnknownTerm { .. } => Self::NotOpen(timeline),
             WriterError::Fenced { term } => Self::Fenced { timeline, term },
             WriterError::Sealed => Self::Sealed(timeline),
             WriterError::LogLost {

@@ -64,6 +64,21 @@ impl Caller {
             _ => Ok(()),
         }
     }
+
+    /// Also refuses a timeline that belongs to PostgreSQL's ingestion, which another writer would fence.
+    pub(crate) fn authorize_writing(&self, spec: &TimelineSpec) -> Result<(), Failure> {
+        self.authorize_timeline(spec)?;
+        if spec.is_postgres() {
+            return Err(Failure::new(
+                Reason::PostgresTimeline,
+                format_args!(
+                    "timeline {} holds PostgreSQL's WAL, which only its ingestion may write",
+                    spec.id
+                ),
+            ));
+        }
+        Ok(())
+    }
 }
 
 pub(crate) fn parse_timeline(text: &str) -> Result<TimelineId, Failure> {

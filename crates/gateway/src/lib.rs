@@ -1,21 +1,32 @@
 //! The gateway: serves `gateway.proto` with the client library, on behalf of many tenants.
 
 mod access;
+mod calls;
 mod failures;
+mod metrics;
 mod reads;
 mod service;
+mod sessions;
 mod settings;
 mod subscriptions;
 mod timelines;
+mod writer_task;
+mod writes;
 
 use std::time::Duration;
 
 use tokio::runtime::Builder;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 use walbroker_client::{Client, ClientSettings};
 use walbroker_proto::format_error_chain;
 use walbroker_service::ServiceContext;
 
+use self::metrics::Metrics;
 pub use self::settings::GatewaySettings;
+use self::writer_task::WriterTask;
+use self::writes::Writers;
 
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -37,12 +48,28 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     let Some(client) = shutdown.run_until_cancelled(connecting).await.transpose()? else {
         return Ok(());
     };
-    let routes = service::create_routes(client, &context);
+    let metrics = Metrics::new(&mut context.metrics.lock());
+    let (mut tasks, stop) = (JoinSet::new(), CancellationToken::new());
+    let senders = (0..settings.get_writer_count()).map(|_| {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let task = WriterTask::new(
+            client.clone(),
+            settings.get_sequencer_settings(),
+            metrics.clone(),
+        );
+        tasks.spawn(task.run_requests(receiver, context.liveness.clone(), stop.clone()));
+        sender
+    });
+    let writers = Writers::new(senders.collect());
+    let routes = service::create_routes(client, writers, metrics, &context);
     tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
     context.readiness.set_ready(true);
-    transport
-        .serve_routes(listener, routes, shutdown.cancelled())
-        .await?;
+    tokio::select! {
+        result = transport.serve_routes(listener, routes, shutdown.cancelled()) => result?,
+        Some(result) = tasks.join_next() => return Ok(result?),
+    }
+    stop.cancel();
+    tasks.join_all().await;
     Ok(())
 }
 

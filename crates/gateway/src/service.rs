@@ -1,6 +1,9 @@
 //! The gRPC service: admits each call, and passes it to its handler.
 
+use std::sync::Arc;
+
 use futures::stream::BoxStream;
+use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming};
 use walbroker_client::Client;
 use walbroker_core::flow::{Account, MemoryBudget, Reservation};
@@ -8,13 +11,16 @@ use walbroker_proto::gateway::{Failure, MAX_MESSAGE_BYTES, Reason};
 use walbroker_proto::v1::gateway_server::{Gateway, GatewayServer};
 use walbroker_proto::v1::{
     AppendBatch, AppendRequest, AppendResponse, AppendResults, CreateTimelineRequest,
-    DescribeTimelineRequest, OpenTimelineRequest, OpenTimelineResponse, ReadRequest, ReadResponse,
-    SubscribeRequest, SubscribeResponse, TimelineDescription,
+    DescribeTimelineRequest, OpenTimelineRequest, OpenTimelineResponse, PingRequest, PingResponse,
+    ReadRequest, ReadResponse, SubscribeRequest, SubscribeResponse, TimelineDescription,
 };
-use walbroker_proto::{Routes, Transport, create_stream_response};
+use walbroker_proto::{Routes, SessionRequests, Transport, create_stream_response};
 use walbroker_service::ServiceContext;
 
 use crate::access::{Access, Caller};
+use crate::metrics::Metrics;
+use crate::sessions::start_session;
+use crate::writes::Writers;
 
 /// What the calls of all tenants share. A lone tenant may use three quarters: 24,576 calls.
 const CALL_MEMORY_BYTES: u64 = 256 << 20;
@@ -30,13 +36,24 @@ pub(crate) struct Service {
     /// The listener's transport, whose budget holds incomplete requests and unread responses.
     transport: Transport,
     call_memory: MemoryBudget,
+    writers: Arc<Writers>,
+    pub(crate) metrics: Metrics,
+    pub(crate) shutdown: CancellationToken,
 }
 
-pub(crate) fn create_routes(client: Client, context: &ServiceContext) -> Routes {
+pub(crate) fn create_routes(
+    client: Client,
+    writers: Writers,
+    metrics: Metrics,
+    context: &ServiceContext,
+) -> Routes {
     let service = Service {
         client,
         transport: context.transport.clone(),
         call_memory: MemoryBudget::new(CALL_MEMORY_BYTES),
+        writers: Arc::new(writers),
+        metrics,
+        shutdown: context.shutdown.clone(),
     };
     Routes::new(GatewayServer::new(service).max_decoding_message_size(MAX_MESSAGE_BYTES))
 }
@@ -52,6 +69,7 @@ impl Service {
         access.authorize_identity(identity)?;
         let account = Account::Connections(identity.into());
         let Some(memory) = self.call_memory.try_reserve_burst(account, CALL_BYTES) else {
+            self.metrics.refused_calls.inc();
             let message =
                 format_args!("the open calls of {identity} fill its share of the gateway");
             return Err(Failure::new(Reason::Overloaded, message).into());
@@ -75,6 +93,10 @@ impl Gateway for Service {
     type AppendSessionStream = ResponseStream<AppendResults>;
     type ReadStream = ResponseStream<ReadResponse>;
     type SubscribeStream = ResponseStream<SubscribeResponse>;
+
+    async fn ping(&self, _: Request<PingRequest>) -> Result<Response<PingResponse>, Status> {
+        Ok(Response::new(PingResponse {}))
+    }
 
     async fn create_timeline(
         &self,
@@ -100,24 +122,33 @@ impl Gateway for Service {
         &self,
         request: Request<OpenTimelineRequest>,
     ) -> Result<Response<OpenTimelineResponse>, Status> {
-        self.admit_call(&request, Access::Write)?;
-        Err(Status::unimplemented("the gateway does not write yet"))
+        let caller = self.admit_call(&request, Access::Write)?;
+        let opening = self.writers.open_timeline(caller, request.into_inner());
+        Ok(Response::new(opening.await?))
     }
 
     async fn append(
         &self,
         request: Request<AppendRequest>,
     ) -> Result<Response<AppendResponse>, Status> {
-        self.admit_call(&request, Access::Write)?;
-        Err(Status::unimplemented("the gateway does not write yet"))
+        let caller = self.admit_call(&request, Access::Write)?;
+        let append = self.writers.append_data(caller, request.into_inner());
+        Ok(Response::new(append.await?))
     }
 
     async fn append_session(
         &self,
         request: Request<Streaming<AppendBatch>>,
     ) -> Result<Response<Self::AppendSessionStream>, Status> {
-        self.admit_call(&request, Access::Write)?;
-        Err(Status::unimplemented("the gateway does not write yet"))
+        let caller = self.admit_call(&request, Access::Write)?;
+        let requests = SessionRequests::new(request, MAX_MESSAGE_BYTES);
+        let responses = start_session(
+            self.writers.clone(),
+            caller,
+            requests,
+            self.shutdown.clone(),
+        );
+        Ok(create_stream_response(responses))
     }
 
     async fn read(

@@ -4,9 +4,15 @@ use std::num::NonZeroU8;
 use std::time::Duration;
 
 use walbroker_core::NodeId;
+use walbroker_gateway_core::SequencerSettings;
 use walbroker_service::{NodeSettings, parse_address};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+/// The other threads serve connections.
+const THREADS_PER_WRITER: usize = 2;
+/// An opening takes about 1 KiB, and resuming a closed one takes an election.
+const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
+pub(crate) const MAX_OPEN_TIMELINE_COUNT: usize = 100_000;
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT: Duration = Duration::from_hours(1);
 
@@ -49,6 +55,18 @@ impl GatewaySettings {
         let default_count = core_count.min(MAX_DEFAULT_THREAD_COUNT);
         self.threads
             .map_or(default_count, |count| count.get().into())
+    }
+
+    pub(crate) fn get_writer_count(&self) -> usize {
+        self.get_thread_count().div_ceil(THREADS_PER_WRITER)
+    }
+
+    pub(crate) fn get_sequencer_settings(&self) -> SequencerSettings {
+        SequencerSettings {
+            timeout: self.timeout,
+            idle_timeout: IDLE_TIMEOUT,
+            max_timeline_count: MAX_OPEN_TIMELINE_COUNT / self.get_writer_count(),
+        }
     }
 }
 

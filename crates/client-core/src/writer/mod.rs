@@ -27,6 +27,7 @@ use self::capacity::BufferUsage;
 pub use self::capacity::MAX_BUFFER_BYTES;
 use self::flow::FlowControl;
 use self::table::{TimelineIndex, TimelineTable};
+pub use self::timeline::Delegation;
 use self::timeline::TimelineWriter;
 
 /// How long the commit of a timeline without a page server waits for an append to carry it. A
@@ -69,6 +70,12 @@ pub enum WriterError {
     Sealed,
     #[error("the replicas' logs end at LSN {end_lsn}, below the committed LSN {witnessed_lsn}")]
     LogLost { end_lsn: Lsn, witnessed_lsn: Lsn },
+    /// Only a [`Delegation`] fails like this. Any other writer stands again.
+    #[error("the timeline needs an election above term {term}")]
+    Interrupted { term: Term },
+    /// The term of a [`Delegation::Resume`].
+    #[error("no writer has opened the timeline at term {term}")]
+    UnknownTerm { term: Term },
     #[error(transparent)]
     Refused(Refusal),
 }
@@ -141,6 +148,23 @@ impl Writer {
         candidacy: Candidacy,
     ) {
         self.open_timeline_after(now, spec, writer, candidacy, Term(0));
+    }
+
+    /// Like [`Self::open_timeline`], on behalf of a gateway's client. `known_term` is a term that the
+    /// replicas have reported, or zero.
+    pub fn open_delegated(
+        &mut self,
+        now: Instant,
+        spec: &TimelineSpec,
+        writer: WriterId,
+        delegation: Delegation,
+        known_term: Term,
+    ) {
+        let candidacy = delegation.get_vote_candidacy();
+        self.open_timeline_after(now, spec, writer, candidacy, known_term);
+        if let Some(timeline) = self.timelines.get_timeline_mut(spec.id) {
+            timeline.delegation = Some(delegation);
+        }
     }
 
     /// Ends the timeline permanently. `Opened` reports its end, which covers every acknowledged
@@ -303,8 +327,10 @@ impl Writer {
             && deadline <= now
         {
             self.context.timers.pop();
-            if let Some(timeline) = self.timelines.get_timeline_mut(timeline) {
-                timeline.handle_timer(&mut self.context, deadline);
+            if let Some(state) = self.timelines.get_timeline_mut(timeline)
+                && let Err(error) = state.handle_timer(&mut self.context, deadline)
+            {
+                self.fail_timeline(timeline, error);
             }
         }
     }

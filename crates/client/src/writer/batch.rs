@@ -11,11 +11,12 @@ use tokio::sync::watch;
 use tokio::time::{Instant, Sleep};
 use walbroker_catalog::{Catalog, CatalogError, TimelineSpec};
 use walbroker_client_core::writer::{
-    BatchIntervalController, MAX_BUFFER_BYTES, Writer, WriterError, WriterEvent, WriterSettings,
+    BatchIntervalController, Delegation, MAX_BUFFER_BYTES, Writer, WriterError, WriterEvent,
+    WriterSettings,
 };
 use walbroker_core::links::LinkEvent;
 use walbroker_core::protocol::{Candidacy, Refusal, Request, RequestBody, Response, SessionRole};
-use walbroker_core::{Lsn, TimelineId, WriterId};
+use walbroker_core::{Lsn, Term, TimelineId, WriterId};
 use walbroker_proto::log::BatchItem;
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::{CatalogClient, StoreError};
@@ -142,6 +143,22 @@ impl BatchWriter {
     /// Like [`Self::open_timeline`], but ends the timeline permanently at the LSN of `Opened`.
     pub fn seal_timeline(&mut self, timeline: TimelineId) -> Result<(), ClientError> {
         self.request_election(timeline, ElectionKind::Seal)
+    }
+
+    /// Like [`Self::open_timeline`], for a gateway that has looked up `timeline`.
+    #[doc(hidden)]
+    pub fn open_delegated(
+        &mut self,
+        timeline: TimelineId,
+        delegation: Delegation,
+        known_term: Term,
+    ) -> Result<(), ClientError> {
+        let spec = self.find_writable_timeline(timeline)?;
+        self.close_timeline(timeline);
+        let (now, id) = (self.clock.now(), WriterId(rand::random()));
+        self.writer
+            .open_delegated(now, &spec, id, delegation, known_term);
+        Ok(())
     }
 
     fn request_election(
@@ -353,7 +370,8 @@ impl BatchWriter {
         self.writer.has_buffered_bytes(timeline)
     }
 
-    pub(super) fn convert_error(&self, timeline: TimelineId, error: WriterError) -> ClientError {
+    /// Returns the error of a [`WriterEvent::Failed`] as [`crate::TimelineWriter`] would report it.
+    pub fn convert_error(&self, timeline: TimelineId, error: WriterError) -> ClientError {
         ClientError::from_writer_error(timeline, self.identity, error)
     }
 

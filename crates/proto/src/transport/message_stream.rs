@@ -110,11 +110,16 @@ impl<T: Message + Default> SessionRequests<T> {
 
     /// Like [`Streaming::message`]. Cancel-safe.
     pub async fn message(&mut self) -> Result<Option<T>, Status> {
-        let Some(mut message) = self.messages.try_next().await? else {
-            return Ok(None);
-        };
-        let result = T::decode(message.split_off(PREFIX_BYTES));
-        (result.map(Some)).map_err(|error| Status::internal(error.to_string()))
+        let result = self.read_encoded_message().await?.map(T::decode);
+        result
+            .transpose()
+            .map_err(|error| Status::internal(error.to_string()))
+    }
+
+    /// Like [`Self::message`], for a caller that decodes it in parts.
+    pub async fn read_encoded_message(&mut self) -> Result<Option<Bytes>, Status> {
+        let message = self.messages.try_next().await?;
+        Ok(message.map(|mut message| message.split_off(PREFIX_BYTES)))
     }
 }
 

@@ -16,14 +16,26 @@ impl TimelineWriter {
         self.phase = Phase::Electing {
             start_time: context.now,
             best_vote: None,
+            writer_term: Term(0),
             witnessed_lsn: self.commit_lsn,
         };
         self.unanimity = Unanimity::NoVote;
         self.reset_replicas(context);
     }
 
+    pub(super) fn restart_election(
+        &mut self,
+        context: &mut Context,
+        known_term: Term,
+    ) -> Result<(), WriterError> {
+        self.check_reelection(known_term)?;
+        self.start_election(context, known_term);
+        Ok(())
+    }
+
     pub(super) fn open_if_unanimous(&mut self, context: &mut Context) {
-        if self.candidacy == Candidacy::Open
+        if !self.is_open
+            && self.permits_fast_path()
             && matches!(self.phase, Phase::Leading { .. })
             && let Some(position) = self.unanimity.find_position(&self.membership)
         {
@@ -42,6 +54,7 @@ impl TimelineWriter {
         let Phase::Electing {
             start_time,
             best_vote,
+            writer_term,
             witnessed_lsn,
         } = &mut self.phase
         else {
@@ -49,6 +62,7 @@ impl TimelineWriter {
         };
         self.replicas[index].refusal = None;
         *witnessed_lsn = vote.witnessed_lsn.max(*witnessed_lsn);
+        *writer_term = vote.writer_promise.term.max(*writer_term);
         let best = match best_vote {
             Some(best) if best.get_position() >= vote.get_position() => best,
             _ => best_vote.insert(vote),
@@ -83,16 +97,18 @@ impl TimelineWriter {
             return Ok(());
         }
         self.short_election_count = 0;
-        // A faulty client can append in a term whose candidacy fenced nobody. Continuing after its
+        // A gateway's client can resume this writer's term, which fences nobody. Continuing after its
         // bytes would acknowledge them in place of the buffered ones.
-        if matches!(self.candidacy, Candidacy::Reopen(_)) && end_lsn > self.commit_lsn {
+        if self.is_open && end_lsn > self.commit_lsn {
             let term = best.history.get_position(Lsn(end_lsn.0 - 1)).last_log_term;
             if !self.led_terms.contains(&term) {
                 return Err(WriterError::Fenced { term });
             }
         }
-        // No opening can win a lower term any more, so the promises to such openings are void.
-        if let Candidacy::Reopen(open_term) = &mut self.candidacy {
+        if let Some(delegation) = self.delegation {
+            self.candidacy = delegation.get_elected_candidacy(self.term, *writer_term)?;
+        } else if let Candidacy::Reopen(open_term) = &mut self.candidacy {
+            // No opening can win a lower term any more, so the promises to such openings are void.
             *open_term = self.term;
         }
         self.led_terms.push(self.term);

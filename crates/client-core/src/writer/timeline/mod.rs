@@ -1,5 +1,6 @@
 //! One timeline's writer: its state, appends and commits.
 
+mod delegation;
 mod election;
 mod held;
 mod merging;
@@ -24,6 +25,7 @@ use walbroker_core::{
     WriterId,
 };
 
+pub use self::delegation::Delegation;
 use self::held::HeldChunks;
 use self::merging::merge_chunks;
 use self::reservations::{LimitedReplica, count_chunks_below};
@@ -38,6 +40,8 @@ enum Phase {
     Electing {
         start_time: Instant,
         best_vote: Option<Box<ReplicaState>>,
+        /// The voters' highest `writer_promise`.
+        writer_term: Term,
         witnessed_lsn: Lsn,
     },
     /// The best log ended below a witnessed LSN, or a rival has a higher term. The timer starts
@@ -77,6 +81,9 @@ pub(super) struct TimelineWriter {
     writer: WriterId,
     /// `Open` becomes `Reopen` when the first adopted log is committed.
     candidacy: Candidacy,
+    pub(super) delegation: Option<Delegation>,
+    /// Whether it has reported `Opened`, and accepts appends.
+    is_open: bool,
     /// Unlike a replica's tail recovery, a client's seal stands again until it wins.
     pub(super) is_sealer: bool,
     membership: Membership,
@@ -116,6 +123,8 @@ impl TimelineWriter {
             tenant: spec.tenant,
             writer,
             candidacy,
+            delegation: None,
+            is_open: false,
             is_sealer: false,
             membership: spec.membership,
             term: Term(0),
@@ -232,7 +241,7 @@ impl TimelineWriter {
         context: &mut Context,
         mut data: Bytes,
     ) -> Result<Lsn, WriterError> {
-        if !matches!(self.candidacy, Candidacy::Reopen(_)) {
+        if !self.is_open {
             return Err(WriterError::NotOpen);
         }
         if let Throttle::Blocked(refusal) = &self.throttle {
@@ -289,14 +298,18 @@ impl TimelineWriter {
         }
     }
 
-    pub(super) fn handle_timer(&mut self, context: &mut Context, deadline: Instant) {
+    pub(super) fn handle_timer(
+        &mut self,
+        context: &mut Context,
+        deadline: Instant,
+    ) -> Result<(), WriterError> {
         if self
             .timer_deadline
             .take_if(|current| *current == deadline)
             .is_none()
-            || self.resolve_fence(context)
+            || self.resolve_fence(context)?
         {
-            return;
+            return Ok(());
         }
         match self.phase {
             Phase::Leading {
@@ -315,13 +328,13 @@ impl TimelineWriter {
             }
             // The quorum's best log is too short, and the last vote has not arrived.
             Phase::Electing { .. } if self.get_quorum_value(|replica| replica.has_voted) => {
-                return self.start_election(context, self.term);
+                return self.restart_election(context, self.term);
             }
             Phase::Abandoned
             | Phase::Leading {
                 adoption_deadline: Some(_),
                 ..
-            } => return self.start_election(context, self.term),
+            } => return self.restart_election(context, self.term),
             _ => {}
         }
         self.retry_count = self.retry_count.saturating_add(1);
@@ -330,6 +343,7 @@ impl TimelineWriter {
                 self.synchronize_replica(context, node);
             }
         }
+        Ok(())
     }
 
     /// A node can leave and rejoin with an empty replica within two membership versions, so a
@@ -441,7 +455,7 @@ impl TimelineWriter {
         if was_adopting {
             self.contention = Contention::default();
         }
-        if was_adopting && !matches!(self.candidacy, Candidacy::Reopen(_)) {
+        if was_adopting && !self.is_open {
             self.finish_opening(context, commit_lsn);
             context.due_announcements.push(self.index);
         } else if self.commit_lsn < commit_lsn && commit_lsn <= self.end_lsn {
@@ -468,6 +482,7 @@ impl TimelineWriter {
         if self.candidacy == Candidacy::Open {
             self.candidacy = Candidacy::Reopen(term);
         }
+        self.is_open = self.candidacy != Candidacy::TailRecovery;
         (self.commit_lsn, self.end_lsn) = (end_lsn, end_lsn);
         (context.events).push_back((self.id, WriterEvent::Opened { term, end_lsn }));
     }

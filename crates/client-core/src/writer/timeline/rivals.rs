@@ -84,10 +84,7 @@ impl TimelineWriter {
                     term: writer_promise.term,
                 }
             }
-            _ => {
-                self.repeat_election(context, promised_term);
-                return Ok(());
-            }
+            _ => return self.repeat_election(context, promised_term),
         };
         // One promise may be left from an opening or a seal that failed. A winner has a quorum's.
         self.replicas[index].is_suspended = true;
@@ -106,13 +103,13 @@ impl TimelineWriter {
 
     /// Lets the other replicas decide whether a minority's promise to another opening fences this
     /// writer: they either vote for it, or show such a promise too. Returns whether it asks them.
-    pub(super) fn resolve_fence(&mut self, context: &mut Context) -> bool {
+    pub(super) fn resolve_fence(&mut self, context: &mut Context) -> Result<bool, WriterError> {
         let terms = self.replicas.iter().filter_map(Replica::find_fencing_term);
         let Some(promised_term) = terms.max() else {
-            return false;
+            return Ok(false);
         };
         if self.poll_states(context) {
-            return true;
+            return Ok(true);
         }
         if matches!(self.phase, Phase::Electing { .. })
             && !self.get_quorum_value(|replica| replica.has_voted)
@@ -124,29 +121,34 @@ impl TimelineWriter {
             }
             self.set_timer(context, context.settings.max_retry_delay);
         } else if promised_term.is_sealed() {
-            return false;
+            return Ok(false);
         } else {
-            self.start_election(context, promised_term);
+            self.restart_election(context, promised_term)?;
         }
-        true
+        Ok(true)
     }
 
-    fn repeat_election(&mut self, context: &mut Context, promised_term: Term) {
+    fn repeat_election(
+        &mut self,
+        context: &mut Context,
+        promised_term: Term,
+    ) -> Result<(), WriterError> {
         self.short_election_count = 0;
         if matches!(self.phase, Phase::Abandoned) {
             self.term = self.term.max(promised_term);
-            return;
+            return Ok(());
         }
         let key = [self.writer.0, self.term.0].map(u64::to_le_bytes);
         let hash = xxhash_rust::xxh3::xxh3_64(key.as_flattened());
         // An open writer has no lasting rival: an opening fences it, and tail recovery gives up.
-        let delay = (self.contention.record_defeat(&context.settings, hash))
-            .filter(|_| !matches!(self.candidacy, Candidacy::Reopen(_)));
+        let delay =
+            (self.contention.record_defeat(&context.settings, hash)).filter(|_| !self.is_open);
         let Some(delay) = delay else {
-            return self.start_election(context, promised_term);
+            return self.restart_election(context, promised_term);
         };
         self.term = self.term.max(promised_term);
         (self.phase, self.timer_deadline) = (Phase::Abandoned, None);
         self.set_timer(context, delay);
+        Ok(())
     }
 }

@@ -1,14 +1,16 @@
 //! Tests of gateways, on clusters with mutual TLS.
 
+mod appends;
 mod subscriptions;
 mod timelines;
 
+use futures::TryStreamExt;
 use tonic::transport::Channel;
 use walbroker_core::{NodeId, TenantId, TimelineId};
 use walbroker_local_cluster::NodeName;
 use walbroker_proto::gateway::{Failure, Reason};
-use walbroker_proto::v1::CreateTimelineRequest;
 use walbroker_proto::v1::gateway_client::GatewayClient as GrpcClient;
+use walbroker_proto::v1::{AppendRequest, CreateTimelineRequest, OpenTimelineRequest, ReadRequest};
 use walbroker_proto::{Identity, Transport};
 
 use crate::support::TestCluster;
@@ -53,6 +55,47 @@ async fn create_timeline(cluster: &TestCluster) -> String {
     let mut stub = connect_stub(cluster, 1, Identity::Admin);
     let response = stub.create_timeline(build_creation()).await;
     response.unwrap().into_inner().timeline
+}
+
+fn build_opening(timeline: &str, previous_term: Option<u64>) -> OpenTimelineRequest {
+    OpenTimelineRequest {
+        timeline: timeline.to_owned(),
+        previous_term,
+    }
+}
+
+/// Returns the new writer's term.
+async fn open_timeline(stub: &mut Stub, timeline: &str) -> u64 {
+    let response = stub.open_timeline(build_opening(timeline, None)).await;
+    response.unwrap().into_inner().term
+}
+
+fn build_append(
+    timeline: &str,
+    term: u64,
+    lsn: u64,
+    data: impl Into<bytes::Bytes>,
+) -> AppendRequest {
+    AppendRequest {
+        timeline: timeline.to_owned(),
+        term,
+        lsn,
+        data: data.into(),
+        id: 0,
+    }
+}
+
+async fn read_log(stub: &mut Stub, timeline: &str) -> Vec<u8> {
+    let request = ReadRequest {
+        timeline: timeline.to_owned(),
+        ..ReadRequest::default()
+    };
+    let chunks = stub.read(request).await.unwrap().into_inner();
+    chunks
+        .map_ok(|chunk| chunk.data.to_vec())
+        .try_concat()
+        .await
+        .unwrap()
 }
 
 #[track_caller]

@@ -1,9 +1,8 @@
 //! Creating, describing and reading timelines.
 
-use futures::TryStreamExt;
 use walbroker_core::Lsn;
+use walbroker_proto::v1::DescribeTimelineRequest;
 use walbroker_proto::v1::create_timeline_request::Consumer;
-use walbroker_proto::v1::{DescribeTimelineRequest, ReadRequest};
 
 use super::*;
 

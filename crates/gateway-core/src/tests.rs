@@ -1,0 +1,332 @@
+//! The sequencer's decisions, with a driver that records them.
+
+use walbroker_catalog::ConsumerSpec;
+use walbroker_core::{Membership, NodeId};
+
+use super::*;
+
+const TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
+const TERM: Term = Term(5);
+const SETTINGS: SequencerSettings = SequencerSettings {
+    timeout: Duration::from_secs(10),
+    idle_timeout: Duration::from_secs(60),
+    max_timeline_count: 1,
+};
+const RESUME: Action = Action::Open(Delegation::Resume(TERM));
+
+#[derive(Debug, PartialEq)]
+enum Action {
+    Open(Delegation),
+    Close,
+    Append(Bytes),
+    Read(Range<u64>),
+    Result(u32, Result<Reply, Rejection<()>>),
+}
+
+fn build_commit(id: u32) -> Action {
+    Action::Result(id, Ok(Reply::Committed))
+}
+
+#[derive(Default)]
+struct MockDriver {
+    actions: Vec<Action>,
+    is_full: bool,
+    cancelled_ids: Vec<u32>,
+}
+
+impl Driver for MockDriver {
+    type Waiter = u32;
+    type Error = ();
+
+    fn open_timeline(&mut self, _: TimelineId, delegation: Delegation, _: Term) -> Result<(), ()> {
+        self.actions.push(Action::Open(delegation));
+        Ok(())
+    }
+
+    fn close_timeline(&mut self, _: TimelineId) {
+        self.actions.push(Action::Close);
+    }
+
+    fn append_data(&mut self, _: TimelineId, data: &Bytes) -> Result<bool, ()> {
+        self.actions
+            .extend((!self.is_full).then(|| Action::Append(data.clone())));
+        Ok(!self.is_full)
+    }
+
+    fn start_read(&mut self, _: TimelineId, range: Range<Lsn>) {
+        self.actions.push(Action::Read(range.start.0..range.end.0));
+    }
+
+    fn is_cancelled(&self, id: &u32) -> bool {
+        self.cancelled_ids.contains(id)
+    }
+
+    fn send_result(&mut self, _: TimelineId, id: u32, result: Result<Reply, Rejection<()>>) {
+        self.actions.push(Action::Result(id, result));
+    }
+}
+
+struct Fixture {
+    sequencer: Sequencer<u32>,
+    driver: MockDriver,
+    now: Instant,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self {
+            sequencer: Sequencer::new(SETTINGS),
+            driver: MockDriver::default(),
+            now: Instant::ZERO,
+        }
+    }
+
+    /// Returns a fixture whose writer has opened an empty log at `TERM`.
+    fn open() -> Self {
+        let mut fixture = Self::new();
+        fixture.submit_request(
+            0,
+            Request::Open {
+                previous_term: None,
+            },
+        );
+        let reply = Reply::Opened {
+            term: TERM,
+            end_lsn: Lsn(0),
+        };
+        assert_eq!(
+            fixture.finish_election(TERM, 0),
+            [Action::Result(0, Ok(reply))]
+        );
+        fixture
+    }
+
+    fn take_actions(&mut self) -> Vec<Action> {
+        self.sequencer.advance_timelines(&mut self.driver);
+        std::mem::take(&mut self.driver.actions)
+    }
+
+    fn submit_request(&mut self, id: u32, request: Request) -> Vec<Action> {
+        self.sequencer.add_timeline(&TimelineSpec {
+            id: TIMELINE,
+            tenant: TenantId(1),
+            segment_size: Default::default(),
+            start_lsn: Lsn(0),
+            membership: Membership::new([1, 2, 3].map(NodeId)),
+            first_uploader: NodeId(1),
+            consumer: ConsumerSpec::NONE,
+        });
+        self.sequencer
+            .submit_request(self.now, TIMELINE, request, id);
+        self.take_actions()
+    }
+
+    fn append_data(&mut self, id: u32, lsn: u64, data: &'static str) -> Vec<Action> {
+        let (term, lsn, data) = (TERM, Lsn(lsn), data.into());
+        self.submit_request(id, Request::Append { term, lsn, data })
+    }
+
+    fn handle_event(&mut self, event: WriterEvent) -> Vec<Action> {
+        self.sequencer
+            .handle_event(self.now, &mut self.driver, TIMELINE, event);
+        self.take_actions()
+    }
+
+    fn finish_election(&mut self, term: Term, end_lsn: u64) -> Vec<Action> {
+        self.handle_event(WriterEvent::Opened {
+            term,
+            end_lsn: Lsn(end_lsn),
+        })
+    }
+
+    fn commit_log(&mut self, commit_lsn: u64) -> Vec<Action> {
+        self.handle_event(WriterEvent::Committed {
+            term: TERM,
+            commit_lsn: Lsn(commit_lsn),
+        })
+    }
+
+    fn interrupt_opening(&mut self) -> Vec<Action> {
+        self.handle_event(WriterEvent::Failed(WriterError::Interrupted {
+            term: Term(8),
+        }))
+    }
+
+    fn finish_read(&mut self, lsn: u64, data: &'static str) -> Vec<Action> {
+        let result = Ok(data.into());
+        self.sequencer
+            .handle_read(self.now, &mut self.driver, TIMELINE, Lsn(lsn), result);
+        self.take_actions()
+    }
+
+    fn advance_time(&mut self, duration: Duration) -> Vec<Action> {
+        self.now = self.now + duration;
+        self.sequencer.handle_tick(self.now, &mut self.driver);
+        self.take_actions()
+    }
+}
+
+#[test]
+fn append_succeeds_only_once_its_last_byte_is_committed() {
+    let mut fixture = Fixture::open();
+    assert_eq!(
+        fixture.append_data(1, 0, "abc"),
+        [Action::Append("abc".into())]
+    );
+    assert_eq!(
+        fixture.append_data(2, 3, "de"),
+        [Action::Append("de".into())]
+    );
+    assert_eq!(fixture.commit_log(4), [build_commit(1)]);
+    assert_eq!(fixture.commit_log(5), [build_commit(2)]);
+}
+
+#[test]
+fn repeated_appends_share_one_read_and_only_the_missing_suffix_is_appended() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.append_data(1, 0, "abc"), [RESUME]);
+    assert_eq!(fixture.append_data(2, 3, "def"), []);
+    assert_eq!(fixture.finish_election(Term(6), 4), [Action::Read(0..4)]);
+    assert_eq!(
+        fixture.finish_read(0, "abcd"),
+        [build_commit(1), Action::Append("ef".into())]
+    );
+    assert_eq!(fixture.commit_log(6), [build_commit(2)]);
+}
+
+#[test]
+fn other_bytes_at_an_uncommitted_lsn_fail_once_the_first_ones_commit() {
+    let mut fixture = Fixture::open();
+    fixture.append_data(1, 0, "abc");
+    assert_eq!(fixture.append_data(2, 0, "abXY"), []);
+    assert_eq!(fixture.commit_log(3), [build_commit(1), Action::Read(0..3)]);
+    let rejection = Rejection::ContentMismatch { lsn: Lsn(2) };
+    assert_eq!(
+        fixture.finish_read(0, "abc"),
+        [Action::Result(2, Err(rejection))]
+    );
+}
+
+#[test]
+fn gap_is_reported_only_by_an_election_that_follows_the_request() {
+    let mut fixture = Fixture::open();
+    assert_eq!(fixture.append_data(1, 9, "a"), [Action::Close, RESUME]);
+    assert_eq!(
+        fixture.finish_election(Term(7), 9),
+        [Action::Append("a".into())]
+    );
+    assert_eq!(fixture.append_data(2, u64::MAX, "b"), []);
+    assert_eq!(
+        fixture.commit_log(10),
+        [build_commit(1), Action::Close, RESUME]
+    );
+    let rejection = Rejection::AfterEnd { end_lsn: Lsn(10) };
+    assert_eq!(
+        fixture.finish_election(Term(8), 10),
+        [Action::Result(2, Err(rejection))]
+    );
+}
+
+#[test]
+fn interrupted_append_is_compared_with_what_the_other_gateway_has_written() {
+    let mut fixture = Fixture::open();
+    fixture.append_data(1, 0, "abc");
+    assert_eq!(fixture.interrupt_opening(), [Action::Close, RESUME]);
+    assert_eq!(fixture.finish_election(Term(9), 3), [Action::Read(0..3)]);
+    let rejection = Rejection::ContentMismatch { lsn: Lsn(0) };
+    assert_eq!(
+        fixture.finish_read(0, "xyz"),
+        [Action::Result(1, Err(rejection))]
+    );
+}
+
+#[test]
+fn second_interruption_without_a_success_fails_the_requests() {
+    let mut fixture = Fixture::open();
+    fixture.append_data(1, 0, "abc");
+    fixture.interrupt_opening();
+    fixture.finish_election(Term(9), 0);
+    let rejection = Rejection::Writer(WriterError::Interrupted { term: Term(8) });
+    assert_eq!(
+        fixture.interrupt_opening(),
+        [Action::Result(1, Err(rejection)), Action::Close]
+    );
+    assert_eq!(fixture.sequencer.get_timeline_count(), 0);
+}
+
+#[test]
+fn cancelled_or_absent_requests_start_no_election() {
+    let mut fixture = Fixture::open();
+    assert_eq!(fixture.interrupt_opening(), [Action::Close]);
+    assert_eq!(fixture.append_data(1, 0, "abc"), [RESUME]);
+    fixture.driver.cancelled_ids.push(1);
+    assert_eq!(fixture.advance_time(Duration::ZERO), [Action::Close]);
+    assert_eq!(fixture.sequencer.get_timeline_count(), 0);
+}
+
+#[test]
+fn successor_waits_for_submitted_appends_and_fences_later_ones() {
+    let mut fixture = Fixture::open();
+    fixture.append_data(1, 0, "abc");
+    let previous_term = Some(TERM);
+    assert_eq!(
+        fixture.submit_request(2, Request::Open { previous_term }),
+        []
+    );
+    assert_eq!(fixture.append_data(3, 3, "d"), []);
+    let election = Action::Open(Delegation::OpenAfter(TERM));
+    assert_eq!(
+        fixture.commit_log(3),
+        [build_commit(1), Action::Close, election]
+    );
+    let (term, end_lsn) = (Term(6), Lsn(3));
+    let expected = [
+        Action::Result(2, Ok(Reply::Opened { term, end_lsn })),
+        Action::Result(3, Err(Rejection::Writer(WriterError::Fenced { term }))),
+    ];
+    assert_eq!(fixture.finish_election(term, 3), expected);
+}
+
+#[test]
+fn fenced_resumption_leaves_the_requests_of_other_writers() {
+    let mut fixture = Fixture::new();
+    fixture.append_data(1, 0, "a");
+    fixture.submit_request(
+        2,
+        Request::Open {
+            previous_term: None,
+        },
+    );
+    let error = WriterError::Fenced { term: Term(6) };
+    let expected = [
+        Action::Result(1, Err(Rejection::Writer(error.clone()))),
+        Action::Close,
+        Action::Open(Delegation::Open),
+    ];
+    assert_eq!(fixture.handle_event(WriterEvent::Failed(error)), expected);
+}
+
+#[test]
+fn append_waits_for_capacity_until_the_timeout() {
+    let mut fixture = Fixture::open();
+    fixture.append_data(1, 0, "a");
+    fixture.driver.is_full = true;
+    assert_eq!(fixture.append_data(2, 1, "b"), []);
+    fixture.driver.is_full = false;
+    fixture.advance_time(SETTINGS.timeout / 2);
+    assert_eq!(fixture.commit_log(1), [build_commit(1)]);
+    assert_eq!(fixture.advance_time(SETTINGS.timeout / 2), []);
+    let expected = [Action::Result(2, Err(Rejection::Timeout)), Action::Close];
+    assert_eq!(fixture.advance_time(SETTINGS.timeout / 2), expected);
+}
+
+#[test]
+fn idle_opening_is_closed_and_early_if_there_are_too_many() {
+    for (max_timeline_count, duration) in [(1, SETTINGS.idle_timeout), (0, MIN_IDLE_DURATION)] {
+        let mut fixture = Fixture::open();
+        fixture.sequencer.settings.max_timeline_count = max_timeline_count;
+        assert_eq!(fixture.advance_time(duration / 2), []);
+        assert_eq!(fixture.advance_time(duration / 2), [Action::Close]);
+        assert_eq!(fixture.sequencer.get_timeline_count(), 0);
+    }
+}

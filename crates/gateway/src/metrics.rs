@@ -1,0 +1,63 @@
+//! Prometheus metrics.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use walbroker_proto::gateway::Reason;
+use walbroker_service::add_metric;
+
+/// Clones share the values.
+#[derive(Clone)]
+pub(crate) struct Metrics {
+    pub(crate) open_timelines: Gauge,
+    pub(crate) openings: Counter,
+    pub(crate) appends: Counter,
+    pub(crate) appended_bytes: Counter,
+    pub(crate) compared_bytes: Counter,
+    pub(crate) read_bytes: Counter,
+    pub(crate) refused_calls: Counter,
+    write_failures: Family<[(&'static str, &'static str); 1], Counter>,
+}
+
+impl Metrics {
+    pub(crate) fn new(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("gateway");
+        Self {
+            open_timelines: add_metric(
+                registry,
+                "open_timelines",
+                "Timelines that this gateway is writing",
+            ),
+            openings: add_metric(
+                registry,
+                "openings",
+                "Openings and resumptions that it has started",
+            ),
+            appends: add_metric(registry, "appends", "Successful appends"),
+            appended_bytes: add_metric(registry, "appended_bytes", "Bytes passed to the log nodes"),
+            compared_bytes: add_metric(
+                registry,
+                "compared_bytes",
+                "Repeated bytes that were compared with the log",
+            ),
+            read_bytes: add_metric(registry, "read_bytes", "Bytes returned by Read"),
+            refused_calls: add_metric(
+                registry,
+                "refused_calls",
+                "Calls beyond their tenant's share",
+            ),
+            write_failures: add_metric(
+                registry,
+                "write_failures",
+                "Failed openings and appends, by reason",
+            ),
+        }
+    }
+
+    pub(crate) fn count_failure(&self, reason: Reason) {
+        self.write_failures
+            .get_or_create(&[("reason", reason.get_name())])
+            .inc();
+    }
+}
