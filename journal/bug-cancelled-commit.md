@@ -1,4 +1,4 @@
-# PostgreSQL reports a cancelled commit as a success (open)
+# PostgreSQL reports a cancelled commit as a success
 
 **Found by.** A model that listed the known bugs from the documents.
 
@@ -11,3 +11,5 @@ not the commit happens, so none of its behaviour can change the answer. PostgreS
 cancel request, whatever the settings. Only a server extension or a proxy in front of the clients could withhold that success.
 
 **Test.** `postgres::known_issues::known_issue_cancelled_commit_succeeds_and_is_lost`.
+
+**Since 0.6.0.** [The module](postgresql-module.md) ends this, and its tests replace those above.

@@ -1,4 +1,4 @@
-# Two standbys with one name confirmed the commits of a sealed primary (partly open)
+# Two standbys with one name confirmed the commits of a sealed primary
 
 **Found by.** A model tester of the clients and connectors.
 
@@ -27,3 +27,5 @@ and can delay a failover to its upstream by that long.
 **Test.** `postgres::standbys::failover_refuses_a_synchronous_standby_name_that_is_a_default`,
 `failover_refuses_a_server_whose_standbys_share_a_synchronous_name` and `ingest_reports_two_standbys_with_one_synchronous_name`. The remainder is
 `known_issue_two_standbys_with_one_name_confirm_commits_after_a_seal`.
+
+**Since 0.6.0.** [The module](postgresql-module.md) ends this, and its tests replace those above.

@@ -12,10 +12,8 @@ use crate::history_digests::has_segment_digest;
 use crate::lineage::Lineage;
 use crate::link_owner::LinkOwner;
 use crate::names::SlotName;
-use crate::records::{
-    ends_in_switch_padding, has_broken_link, has_complete_record, is_last_transaction_time,
-};
-use crate::server::Server;
+use crate::records::{ends_in_switch_padding, has_complete_record, is_last_transaction_time};
+use crate::server::{Server, read_last_segment};
 
 /// How many segments are searched for the last transaction. An idle server soon stops switching them.
 const MAX_SEARCH_SEGMENT_COUNT: u64 = 8;
@@ -97,18 +95,6 @@ impl<'a> Ancestry<'a> {
             .ok_or(PostgresError::NotDescendant(self.timeline))
     }
 
-    /// Returns the segment that holds the byte before `end_lsn`, with zeros from that LSN on.
-    async fn read_last_segment(
-        &self,
-        spec: &TimelineSpec,
-        end_lsn: Lsn,
-    ) -> Result<Vec<u8>, PostgresError> {
-        let range = spec.segment_size.round_down(Lsn(end_lsn.0 - 1))..end_lsn;
-        let mut segment = Vec::from(self.client.get_reader().read_range(spec.id, range).await?);
-        segment.resize(spec.segment_size.to_bytes() as usize, 0);
-        Ok(segment)
-    }
-
     /// Returns the start of the last segment below `lsn`, if `server` has removed it and nothing
     /// shows that it was the timeline's. [`Self::verify_server`] then checks only record positions,
     /// which two servers with one PostgreSQL timeline number can share.
@@ -141,7 +127,7 @@ impl<'a> Ancestry<'a> {
         }
         let number = server.source.postgres_timeline;
         let content = server.connection.read_history_content(number).await?;
-        let segment = self.read_last_segment(spec, end_lsn).await?;
+        let segment = read_last_segment(self.client, spec, end_lsn).await?;
         Ok((!has_segment_digest(&content, &segment)).then_some(header_lsn))
     }
 
@@ -211,40 +197,10 @@ impl<'a> Ancestry<'a> {
             result => result.map(|()| start_lsn),
         }?;
         if start_lsn >= end_lsn && end_lsn > spec.start_lsn {
-            self.verify_continuation(server, spec, end_lsn, start_lsn)
+            server
+                .verify_continuation(self.client, spec, end_lsn, start_lsn)
                 .await?;
         }
         Ok(start_lsn)
-    }
-
-    /// Checks that the server's WAL from `boundary_lsn` on continues the log up to `end_lsn`, if
-    /// the server has removed the segment before this boundary.
-    async fn verify_continuation(
-        &self,
-        server: &mut Server,
-        spec: &TimelineSpec,
-        end_lsn: Lsn,
-        boundary_lsn: Lsn,
-    ) -> Result<(), PostgresError> {
-        let segment_bytes = spec.segment_size.to_bytes();
-        let header_lsn = Lsn(boundary_lsn.0 - segment_bytes);
-        match server.require_wal(header_lsn).await {
-            Err(PostgresError::WalRemoved(_)) => {}
-            result => return result,
-        }
-        let continuation = match server
-            .read_range(boundary_lsn..boundary_lsn + segment_bytes)
-            .await
-        {
-            // A standby may have only a later timeline's file. A link fails when it creates the slot.
-            Err(PostgresError::WalRemoved(_)) => return Ok(()),
-            result => result?,
-        };
-        let mut wal = self.read_last_segment(spec, end_lsn).await?;
-        wal.extend(continuation);
-        if has_broken_link(self.client, spec, header_lsn, &wal, boundary_lsn).await? {
-            return Err(PostgresError::Diverged(boundary_lsn));
-        }
-        Ok(())
     }
 }

@@ -7,14 +7,10 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
-use std::process::Command;
 
 use crate::WalFile;
 use crate::names::parse_history_name;
-use crate::restore::write_temporary_file;
-
-/// Caches `archive_mode`, which changes only at a restart. A restart also removes this file.
-const MODE_PATH: &str = "base/pgsql_tmp/pgsql_tmp_walbroker_archive_mode";
+use crate::server_settings::{has_command_line, read_fixed_setting};
 
 impl WalFile {
     /// Writes the content to `pg_wal/{name}` and returns true, if the server in `data_directory` would
@@ -77,40 +73,9 @@ pub(crate) fn write_local_file(wal_directory: &Path, name: &str, content: &[u8])
 
 /// An unknown setting counts as `always`, because every server reads `pg_wal` after a miss.
 fn may_archive_in_recovery(data_directory: &Path) -> bool {
-    let Ok(command_line) = fs::read_to_string(data_directory.join("postmaster.opts")) else {
-        return false;
-    };
-    let path = data_directory.join(MODE_PATH);
-    let cached_mode = fs::read_to_string(&path)
-        .ok()
-        .filter(|mode| mode.ends_with('\n'));
-    let mode = cached_mode.or_else(|| {
-        query_archive_mode(&command_line, data_directory)
-            .inspect(|mode| _ = write_temporary_file(&path, mode))
-    });
-    !matches!(mode.as_deref(), Some("on\n" | "off\n"))
-}
-
-/// Runs the server's `command_line`, whose format is `PROGRAM "ARGUMENT"...`, with `-C`, which only
-/// prints a setting.
-fn query_archive_mode(command_line: &str, data_directory: &Path) -> Option<String> {
-    // A relative -D or PGDATA refers to the directory in which the server was started.
-    [&[][..], &["-D", "."]]
-        .into_iter()
-        .find_map(|directory_arguments| {
-            let mut words = command_line
-                .trim_end()
-                .split(" \"")
-                .map(|word| word.strip_suffix('"').unwrap_or(word));
-            let output = Command::new(words.next()?)
-                .args(["-C", "archive_mode"])
-                .args(words)
-                .args(directory_arguments)
-                .current_dir(data_directory)
-                .output()
-                .ok()?;
-            String::from_utf8(output.stdout)
-                .ok()
-                .filter(|_| output.status.success())
-        })
+    has_command_line(data_directory)
+        && !matches!(
+            read_fixed_setting(data_directory, "archive_mode").as_deref(),
+            Some("on" | "off")
+        )
 }

@@ -123,7 +123,9 @@ impl Connection {
     pub(crate) async fn open_replication(
         settings: &PrimarySettings,
     ) -> Result<Self, PostgresError> {
-        Self::open(settings, ("replication", "true")).await
+        // The module lets only clients with this parameter confirm commits. Any server accepts it.
+        let version = ("walbroker.client_version", env!("CARGO_PKG_VERSION"));
+        Self::open(settings, &[("replication", "true"), version]).await
     }
 
     /// Opens a connection for SQL.
@@ -131,10 +133,13 @@ impl Connection {
         settings: &PrimarySettings,
         database: &str,
     ) -> Result<Self, PostgresError> {
-        Self::open(settings, ("database", database)).await
+        Self::open(settings, &[("database", database)]).await
     }
 
-    async fn open(settings: &PrimarySettings, mode: (&str, &str)) -> Result<Self, PostgresError> {
+    async fn open(
+        settings: &PrimarySettings,
+        mode: &[(&str, &str)],
+    ) -> Result<Self, PostgresError> {
         let socket = tokio::time::timeout(SILENCE_TIMEOUT, settings.open_socket()).await;
         let (read_half, write_half) = tokio::io::split(socket.map_err(io::Error::from)??);
         let mut connection = Self {
@@ -151,8 +156,8 @@ impl Connection {
         let parameters = [
             ("user", settings.pg_user.as_str()),
             ("application_name", &settings.pg_application_name),
-            mode,
         ];
+        let parameters = parameters.iter().chain(mode).copied();
         connection
             .writer
             .send_message(|buffer| frontend::startup_message(parameters, buffer))
@@ -198,6 +203,10 @@ impl Connection {
                 _ => return Err(build_protocol_error("a query result")),
             }
         }
+    }
+
+    pub(crate) async fn show_setting(&mut self, name: &str) -> Result<String, PostgresError> {
+        Ok(self.query_row(&format!("SHOW {name}")).await?.concat())
     }
 
     /// Runs `command` until its first result begins, through about `timeout` of silence. The
@@ -324,6 +333,7 @@ mod tests {
                 pg_root_certificate,
                 pg_allow_plaintext: false,
                 pg_application_name: "walbroker".into(),
+                pg_allow_missing_module: false,
             };
             let (result, _socket) = tokio::join!(Connection::open_replication(&settings), async {
                 let (mut socket, _) = listener.accept().await.unwrap();

@@ -132,7 +132,7 @@ pub enum PostgresError {
     )]
     FencedPrimary(TimelineId),
     #[error(
-        "the server, or the one that it was copied from, already has timeline {0}: run `walbroker postgres ingest {0}` on the original; for a copy, or if ingest cannot continue, drop the slot walbroker_{0} and set --independent"
+        "the server, or the one that it was copied from, already has timeline {0}: run `walbroker postgres ingest {0}` on the original; for a copy, or if ingest cannot continue, as without its slot, drop the slot walbroker_{0} if it exists, set --independent, and take a new base backup"
     )]
     AlreadyInitialized(TimelineId),
     #[error(
@@ -140,13 +140,28 @@ pub enum PostgresError {
     )]
     SealUnknown(TimelineId),
     #[error(
-        "synchronous_standby_names = '{setting}' lets the server confirm commits that no log node has: set it to '{name}' or '2 ({name}, STANDBY)' with an application_name that only one standby sets, or set --pg-application-name to that of ingest"
+        "the server has not loaded the walbroker module, so it can confirm commits that no log node has: install walbroker.so as docs/postgresql.md describes, add walbroker to shared_preload_libraries, and restart the server; if it cannot load modules, set --pg-allow-missing-module"
     )]
-    IngestNotRequired { setting: String, name: String },
+    MissingModule,
     #[error(
-        "several standbys have the application_name {0:?}, which synchronous_standby_names lists, so they can confirm commits that no log node has: give each its own name; a standby's lost connection counts until wal_sender_timeout"
+        "synchronous_standby_names = '{setting}', but ingest must be the only synchronous standby: set it to '{name}' and reload the server, or set --pg-application-name to the one name that it lists, which is walbroker with the module"
     )]
-    DuplicateStandbyName(String),
+    WrongStandbyNames { setting: String, name: String },
+    #[error(
+        "synchronous_commit = {0}, with which commits do not wait for walbroker: set it to on, and reload the server"
+    )]
+    AsynchronousCommit(String),
+    #[error(
+        "standbys have the application_name {0:?} by default, so they could confirm commits that no log node has: change --pg-application-name or the server's cluster_name"
+    )]
+    SharedStandbyName(String),
+    #[error(
+        "timeline {timeline} is created, but the server's commits may not wait for it: correct the cause, and run `walbroker postgres ingest {timeline}`: {cause}"
+    )]
+    StandbyNamePending {
+        timeline: TimelineId,
+        cause: Box<PostgresError>,
+    },
     #[error("the standby's replay stands at LSN {}, before the confirmed LSN {}, so this command has sealed nothing: check its log and restore_command, which it does not run while it streams from primary_conninfo, and repeat the failover", format_lsn(*replay_lsn), format_lsn(*end_lsn))]
     StandbyBehind { replay_lsn: Lsn, end_lsn: Lsn },
     #[error(
@@ -161,6 +176,14 @@ pub enum PostgresError {
         "the standby has replayed WAL that timeline {0} abandons: start it again, which discards that WAL unless its pages are on disk; if PostgreSQL then refuses to start, use pg_rewind or a new base backup"
     )]
     RejectedTimeline(TimelineId),
+    #[error(
+        "this standby has primary_conninfo, so it would replay WAL that no quorum has, and that a failover can abandon: remove that setting and start it again, or add --allow-streaming to restore_command"
+    )]
+    StreamingStandby,
+    #[error(
+        "`postgres -C {0}` fails in the data directory: correct the server's configuration files, or add --allow-streaming to restore_command"
+    )]
+    UnreadableSetting(&'static str),
     #[error("invalid WAL file name {0:?}")]
     InvalidFileName(String),
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]
@@ -177,6 +200,11 @@ impl PostgresError {
     /// Returns whether the server lacks a WAL segment or history file.
     pub(crate) fn is_missing_file(&self) -> bool {
         matches!(self, Self::Server { code, .. } if code == "58P01")
+    }
+
+    /// Returns whether the server has no such setting or slot.
+    pub(crate) fn is_undefined_object(&self) -> bool {
+        matches!(self, Self::Server { code, .. } if code == "42704")
     }
 
     /// Returns whether a slot is invalidated, or the WAL sender is stopping.
@@ -211,6 +239,8 @@ impl PostgresError {
             // The timeline may have been created between the two lookups.
             Self::OutdatedStore(_) => true,
             Self::SealUnknown(_) => true,
+            // The operator may be editing a configuration file.
+            Self::UnreadableSetting(_) => true,
             // Connection exception, insufficient resources, operator intervention, stopping WAL
             // sender, slot in use, I/O error, internal error.
             Self::Server { code, .. } => ["08", "53", "57", "55000", "55006", "58030", "XX000"]

@@ -16,10 +16,10 @@ use crate::link_owner::plan_tombstone;
 use crate::names::{SlotName, parse_lsn};
 use crate::promotion::{Successor, has_seal_promise};
 use crate::replication::SlotState;
+use crate::requirements::check_requirements;
 use crate::server::Server;
 use crate::setup::require_administrator;
 use crate::slots::SlotManager;
-use crate::standby_names::check_standby_names;
 use crate::{PostgresError, PrimarySettings};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -50,10 +50,7 @@ pub async fn fail_over(
         return Err(PostgresError::TimelineNumber(number + 1));
     }
     let mut session = Connection::open_session(standby, database).await?;
-    let cleanup_command = session
-        .query_row("SHOW archive_cleanup_command")
-        .await?
-        .concat();
+    let cleanup_command = session.show_setting("archive_cleanup_command").await?;
     let was_consumer =
         spec.consumer != ConsumerSpec::NONE && cleanup_command.contains("report-durable");
     // A primary reports no restart point. With TLS, the id is also what lets other servers read.
@@ -125,7 +122,7 @@ async fn seal_and_promote(
 ) -> Result<(), PostgresError> {
     let standby = slots.settings;
     check_wal_senders(standby).await?;
-    check_standby(client, slots, session, spec, timeout).await?;
+    check_standby(client, standby, session, spec, timeout).await?;
     // Only replay shows that restore_command works.
     match wait_for_replay(client, standby, session, spec, timeout).await {
         Err(PostgresError::ReplayStalled {
@@ -158,19 +155,18 @@ async fn seal_and_promote(
     client.seal_timeline(spec.id).await?;
     wait_for_replay(client, standby, session, spec, timeout).await?;
     // A standby can replay a clone's WAL as far, which only its content shows.
-    check_standby(client, slots, session, spec, timeout).await?;
+    check_standby(client, standby, session, spec, timeout).await?;
     promote_standby(session).await
 }
 
 /// Finds what would stop the promotion, so that a mistake seals nothing.
 async fn check_standby(
     client: &Client,
-    slots: SlotManager<'_>,
+    standby: &PrimarySettings,
     session: &mut Connection,
     spec: &TimelineSpec,
     timeout: Duration,
 ) -> Result<(), PostgresError> {
-    let standby = slots.settings;
     require_newest(client, spec.id).await?;
     compare_standby_wal(client, standby, session, spec, timeout).await?;
     // The slots of an earlier or overlapping attempt are among the two.
@@ -206,7 +202,7 @@ async fn check_standby(
             return Err(PostgresError::UnfitStandby(requirement));
         }
     }
-    check_standby_names(session, standby, slots.database).await
+    check_requirements(session, standby).await
 }
 
 /// The link, which follows the seal, needs two replication connections at once.

@@ -12,9 +12,9 @@ use crate::digests::WalDigests;
 use crate::lineage::Lineage;
 use crate::names::SlotName;
 use crate::replication::{SlotState, SlotUse};
+use crate::requirements::{check_requirements, monitor_requirements, require_module};
 use crate::server::Server;
 use crate::slots::SlotManager;
-use crate::standby_names::monitor_standby_names;
 use crate::{PostgresError, PrimarySettings, format_lsn};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -100,7 +100,7 @@ impl Ingester {
             result = confirm_commits(&mut connection.writer, writer) => result,
             result = append_wal(&mut connection.reader, writer, &mut self.digests, first_data) => result,
             result = detect_stall(writer) => result,
-            never = monitor_standby_names(&self.primary) => Ok(never),
+            never = monitor_requirements(&self.primary) => Ok(never),
         }
     }
 
@@ -114,6 +114,12 @@ impl Ingester {
         let timeline = self.timeline;
         let mut server = Server::connect(&self.primary).await?;
         server.source.check_timeline(timeline)?;
+        if self.writer.is_none() {
+            check_requirements(&mut server.connection, &self.primary).await?;
+        } else {
+            // Commits wait while a restart has removed the module. Its settings need no other check.
+            require_module(&mut server.connection, &self.primary).await?;
+        }
         if let SlotUse::Acquire(slot) = slot_use {
             if server.can_acquire_slot(slot).await? {
                 let replacement = SlotName::Replacement(timeline);
@@ -156,6 +162,13 @@ impl Ingester {
             // No confirmation from this timeline has moved the slot, so only the WAL is evidence.
             _ => (Lsn(end_lsn.0.saturating_sub(1)), Lsn(0)),
         };
+        // The server may lack every byte to compare, as after `pg_resetwal`.
+        let spec = self.client.find_timeline(timeline).await?;
+        if end_lsn > spec.start_lsn && spec.segment_size.round_down(end_lsn) == end_lsn {
+            server
+                .verify_continuation(&self.client, &spec, end_lsn, end_lsn)
+                .await?;
+        }
         server
             .verify_wal(
                 &self.client,

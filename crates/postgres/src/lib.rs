@@ -1,4 +1,4 @@
-//! Stores the write-ahead log of an unmodified PostgreSQL in a timeline, at the same LSNs.
+//! Stores the write-ahead log of PostgreSQL in a timeline, at the same LSNs.
 //!
 //! [`create_timeline`] prepares a primary, [`ingest_wal`] acts as its synchronous standby,
 //! [`read_wal_file`] serves its `restore_command`, [`fail_over`] promotes a real standby, and
@@ -24,13 +24,14 @@ mod promotion;
 mod records;
 mod recovery_target;
 mod replication;
+mod requirements;
 mod restore;
 mod server;
+mod server_settings;
 mod setup;
 mod slots;
 mod socket;
 mod standby;
-mod standby_names;
 mod unconfirmed_denial;
 
 pub use error::PostgresError;
@@ -40,6 +41,7 @@ pub use names::{WalFileName, WalSource, format_lsn};
 pub use prefetch::PrefetchDirectory;
 pub use records::{ends_in_switch_padding, has_complete_record};
 pub use restore::{WalFile, read_wal_file};
+pub use server_settings::require_no_streaming;
 pub use setup::{TimelineSettings, create_timeline};
 pub use socket::PrimarySettings;
 pub use standby::report_restart_point;

@@ -27,11 +27,7 @@ impl LinkOwner {
         server: &mut Server,
         timeline: TimelineId,
     ) -> Result<Self, PostgresError> {
-        let text = server
-            .connection
-            .query_row("SHOW wal_block_size")
-            .await?
-            .concat();
+        let text = server.connection.show_setting("wal_block_size").await?;
         let (Ok(page_bytes @ 1024..), Some(&(_, switch_lsn))) =
             (text.parse(), server.history.0.last())
         else {

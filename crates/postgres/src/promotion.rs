@@ -21,9 +21,9 @@ use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::link_owner::{LinkOwner, plan_tombstone};
 use crate::names::SlotName;
 use crate::replication::SlotState;
+use crate::requirements::check_requirements;
 use crate::server::Server;
 use crate::slots::SlotManager;
-use crate::standby_names::check_standby_names;
 
 const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SEAL_POLL_COUNT: usize = 20;
@@ -250,12 +250,7 @@ impl Successor<'_> {
         if !is_sealed {
             check_catalog_writes(client, &self.predecessor).await?;
         }
-        check_standby_names(
-            &mut server.connection,
-            self.slots.settings,
-            self.slots.database,
-        )
-        .await?;
+        check_requirements(&mut server.connection, self.slots.settings).await?;
         self.create_slot(server, timeline, retained_lsn).await?;
         let creation = async {
             self.slots.drop_slots(&failover_slots).await?;

@@ -56,7 +56,7 @@ impl Connection {
     }
 
     pub(crate) async fn get_segment_size(&mut self) -> Result<SegmentSize, PostgresError> {
-        let text = self.query_row("SHOW wal_segment_size").await?.concat();
+        let text = self.show_setting("wal_segment_size").await?;
         let parse_unit = |unit, shift: u32| {
             Some(u64::from(text.strip_suffix(unit)?.parse::<u16>().ok()?) << shift)
         };
@@ -92,7 +92,7 @@ impl Connection {
     }
 
     pub(crate) async fn is_in_recovery(&mut self) -> Result<bool, PostgresError> {
-        Ok(self.query_row("SHOW in_hot_standby").await? == ["on"])
+        Ok(self.show_setting("in_hot_standby").await? == "on")
     }
 
     pub(crate) async fn read_slot(&mut self, slot: SlotName) -> Result<SlotState, PostgresError> {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
 use walbroker_core::{Lsn, SegmentSize, TimelineId};
 use xxhash_rust::xxh3::xxh3_128;
@@ -12,7 +13,7 @@ use crate::connection::Connection;
 use crate::digests::{CHUNK_BYTES, WalDigests};
 use crate::history::History;
 use crate::names::SlotName;
-use crate::records::find_timestamped_segment;
+use crate::records::{find_timestamped_segment, has_broken_link};
 use crate::replication::{SlotState, SlotUse};
 use crate::{PostgresError, PrimarySettings, WalSource};
 
@@ -188,6 +189,37 @@ impl Server {
         }
     }
 
+    /// Checks that the server's WAL from `boundary_lsn` on continues the log of `spec` up to
+    /// `end_lsn`, if the server has removed the segment before this boundary.
+    pub(crate) async fn verify_continuation(
+        &mut self,
+        client: &Client,
+        spec: &TimelineSpec,
+        end_lsn: Lsn,
+        boundary_lsn: Lsn,
+    ) -> Result<(), PostgresError> {
+        let segment_bytes = spec.segment_size.to_bytes();
+        let header_lsn = Lsn(boundary_lsn.0 - segment_bytes);
+        match self.require_wal(header_lsn).await {
+            Err(PostgresError::WalRemoved(_)) => {}
+            result => return result,
+        }
+        let continuation = match self
+            .read_range(boundary_lsn..boundary_lsn + segment_bytes)
+            .await
+        {
+            // A standby may have only a later timeline's file. A link or a stream fails by itself.
+            Err(PostgresError::WalRemoved(_)) => return Ok(()),
+            result => result?,
+        };
+        let mut wal = read_last_segment(client, spec, end_lsn).await?;
+        wal.extend(continuation);
+        if has_broken_link(client, spec, header_lsn, &wal, boundary_lsn).await? {
+            return Err(PostgresError::Diverged(boundary_lsn));
+        }
+        Ok(())
+    }
+
     /// Advances `lsn` over the equal bytes, and returns those received beyond `end_lsn`.
     async fn compare_stream(
         &mut self,
@@ -225,6 +257,18 @@ impl Server {
         }
         Ok(received)
     }
+}
+
+/// Returns the segment that holds the byte before `end_lsn`, with zeros from that LSN on.
+pub(crate) async fn read_last_segment(
+    client: &Client,
+    spec: &TimelineSpec,
+    end_lsn: Lsn,
+) -> Result<Vec<u8>, PostgresError> {
+    let range = spec.segment_size.round_down(Lsn(end_lsn.0 - 1))..end_lsn;
+    let mut segment = Vec::from(client.get_reader().read_range(spec.id, range).await?);
+    segment.resize(spec.segment_size.to_bytes() as usize, 0);
+    Ok(segment)
 }
 
 enum ChunkComparison {

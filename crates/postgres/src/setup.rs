@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use walbroker_catalog::{ConsumerSpec, MAX_POSTGRES_TIMELINE, TimelineRequest, TimelineSpec};
+use walbroker_catalog::{
+    CatalogError, ConsumerSpec, MAX_POSTGRES_TIMELINE, TimelineRequest, TimelineSpec,
+};
 use walbroker_client::{Client, ClientError};
 use walbroker_core::{NodeId, TenantId, TimelineId};
 use walbroker_remote_store::StoreError;
@@ -12,6 +14,7 @@ use crate::initial_history::save_initial_history;
 use crate::names::SlotName;
 use crate::promotion::{Successor, find_predecessor, read_seal_promise};
 use crate::replication::SlotState;
+use crate::requirements::{needs_standby_name, set_standby_name};
 use crate::server::Server;
 use crate::slots::SlotManager;
 use crate::{PostgresError, PrimarySettings};
@@ -81,6 +84,7 @@ pub async fn create_timeline(
     if !settings.independent {
         require_no_timeline(client, &mut server, settings.tenant).await?;
     }
+    let needs_standby_name = needs_standby_name(&mut server.connection, primary).await?;
     let timeline = server.source.generate_timeline_id();
     // A permanent slot without a timeline would fill the primary's disk after an interruption.
     let temporary_slot = server.connection.create_temporary_slot().await?;
@@ -124,12 +128,17 @@ pub async fn create_timeline(
         // Client commands log only this level by default.
         tracing::error!(%error, "the timeline is created, but init cannot save the server's timeline history, which pg_rewind needs: take base backups with --wal-method stream");
     }
+    // Commits wait from here on, so no refusal may follow.
+    if needs_standby_name && let Err(cause) = set_standby_name(primary).await {
+        let cause = Box::new(cause);
+        return Err(PostgresError::StandbyNamePending { timeline, cause });
+    }
     Ok(spec)
 }
 
-/// Fails if the server is a fenced primary, which a new timeline would let confirm commits beside its
-/// replacement, or has the slot of an unsealed timeline. A copy of the data directory has that slot
-/// too, so it does not show which server the timeline belongs to.
+/// Fails if the server may be the primary of an existing timeline, whose base backups would miss the
+/// commits of a new one: it has that timeline's slot, or `tenant` owns the timeline. Nothing tells a
+/// primary that has lost its slot from a copy of its data directory.
 async fn require_no_timeline(
     client: &Client,
     server: &mut Server,
@@ -146,38 +155,38 @@ async fn require_no_timeline(
         let timeline = spec
             .id
             .with_postgres_timeline(server.source.postgres_timeline);
-        if spec.is_postgres() && spec.id.high == server.source.system_id && spec.id >= timeline {
+        // A lineage that starts at a later number has never had a server with this one.
+        if spec.is_postgres()
+            && spec.id.high == server.source.system_id
+            && spec.id >= timeline
+            && catalog.require_timeline(timeline) != Err(CatalogError::UnknownTimeline(timeline))
+        {
             let newest = lineages.entry(timeline).or_insert(spec);
             *newest = std::cmp::max_by_key(*newest, spec, |spec| spec.id);
         }
     }
-    let mut fenced_timeline = None;
+    let mut candidates = Vec::new();
     for (timeline, newest) in lineages {
-        let state = server
-            .connection
-            .read_slot(SlotName::Ingest(timeline))
-            .await?;
-        let has_slot = state != SlotState::Missing;
-        let is_sealed = (has_slot || newest.tenant == tenant)
-            && (newest.id != timeline || read_seal_promise(client, newest).await?);
-        if has_slot && !is_sealed {
-            return Err(PostgresError::AlreadyInitialized(timeline));
+        let mut has_slot = async |slot| {
+            let state = server.connection.read_slot(slot).await;
+            state.map(|state| state != SlotState::Missing)
+        };
+        // A standby that crashes during its promotion can restart as a primary on the sealed timeline.
+        if has_slot(SlotName::Failover(timeline)).await? {
+            return Err(PostgresError::FencedPrimary(timeline));
         }
-        // The operator may have dropped the slot of a replaced primary. A standby that crashes
-        // during its promotion can restart as a primary on the sealed timeline.
-        if is_sealed
-            || server
-                .connection
-                .read_slot(SlotName::Failover(timeline))
-                .await?
-                != SlotState::Missing
-        {
-            fenced_timeline = Some(timeline);
+        let has_slot = has_slot(SlotName::Ingest(timeline)).await?;
+        if has_slot || newest.tenant == tenant {
+            let is_sealed = newest.id != timeline || read_seal_promise(client, newest).await?;
+            candidates.push((has_slot, !is_sealed, timeline));
         }
     }
-    fenced_timeline.map_or(Ok(()), |timeline| {
-        Err(PostgresError::FencedPrimary(timeline))
-    })
+    // The error names the likeliest: one with a slot, and then an unsealed one.
+    match candidates.into_iter().max() {
+        None => Ok(()),
+        Some((_, true, timeline)) => Err(PostgresError::AlreadyInitialized(timeline)),
+        Some((_, false, timeline)) => Err(PostgresError::FencedPrimary(timeline)),
+    }
 }
 
 pub(crate) fn require_administrator(client: &Client) -> Result<(), ClientError> {

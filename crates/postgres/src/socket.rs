@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::BytesMut;
+use clap::builder::BoolishValueParser;
 use postgres_protocol::message::frontend;
 use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
@@ -43,6 +44,10 @@ pub struct PrimarySettings {
     /// The name that synchronous_standby_names refers to
     #[arg(long, value_name = "NAME", default_value = "walbroker")]
     pub pg_application_name: String,
+    /// Accepts a server that cannot load the walbroker module. It then reports a cancelled commit as a
+    /// success, and its settings can bypass walbroker, so a failover can lose such commits
+    #[arg(long, env = "WALBROKER_PG_ALLOW_MISSING_MODULE", value_parser = BoolishValueParser::new())]
+    pub pg_allow_missing_module: bool,
 }
 
 impl PrimarySettings {

@@ -101,30 +101,26 @@ async fn measure_tps(
     primary.run_query("CHECKPOINT").await?;
     let directory = tempfile::tempdir_in(&primary.directory)?;
     fs::set_permissions(&directory, Permissions::from_mode(0o755))?;
-    let (names, processes, _cluster) = match standby {
-        Standby::None => ("", Vec::new(), None),
-        Standby::Receivewal => (
-            "ANY 2 (*)",
-            start_receivers(primary, directory.path())?,
-            None,
-        ),
+    let names = match standby {
+        Standby::None => "",
+        Standby::Receivewal => "ANY 2 (*)",
+        Standby::Walbroker | Standby::WalbrokerTls => "walbroker",
+    };
+    let sql = format!("ALTER SYSTEM SET synchronous_standby_names = '{names}'");
+    primary.run_query(&sql).await?;
+    primary.run_query("SELECT pg_reload_conf()").await?;
+    let condition = format!("current_setting('synchronous_standby_names') = '{names}'");
+    primary.wait_for_condition(&condition).await?;
+    let (processes, _cluster) = match standby {
+        Standby::None => (Vec::new(), None),
+        Standby::Receivewal => (start_receivers(primary, directory.path())?, None),
         Standby::Walbroker | Standby::WalbrokerTls => {
             let use_tls = standby == Standby::WalbrokerTls;
             let cluster =
                 start_log_cluster(directory.path(), use_tls, &arguments.log_node_argument).await?;
-            (
-                "walbroker",
-                vec![start_ingest(primary, &cluster).await?],
-                Some(cluster),
-            )
+            (vec![start_ingest(primary, &cluster).await?], Some(cluster))
         }
     };
-    primary
-        .run_query(&format!(
-            "ALTER SYSTEM SET synchronous_standby_names = '{names}'"
-        ))
-        .await?;
-    primary.run_query("SELECT pg_reload_conf()").await?;
     let condition = format!(
         "count(flush_lsn) = {} FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')",
         processes.len()
@@ -169,6 +165,8 @@ async fn start_ingest(
         command
             .arg("postgres")
             .args(arguments)
+            // One server alternates between the standbys, which the module forbids.
+            .arg("--pg-allow-missing-module")
             .arg(format!("--pg-port={}", primary.port));
         command
             .arg("--profile")

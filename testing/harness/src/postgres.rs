@@ -27,6 +27,8 @@ pub struct LocalPostgres {
     pub directory: PathBuf,
     pub data_directory: PathBuf,
     pub port: u16,
+    /// Whether the server loads the walbroker module.
+    pub has_module: bool,
     binary_directory: PathBuf,
     owner: Option<u32>,
     process: Option<ChildProcess>,
@@ -58,6 +60,7 @@ impl LocalPostgres {
             directory: directory.to_owned(),
             data_directory: directory.join("primary"),
             port,
+            has_module: false,
             binary_directory: read_output(Command::new("pg_config").arg("--bindir"))
                 .await?
                 .into(),
@@ -102,10 +105,22 @@ impl LocalPostgres {
             directory: self.directory.clone(),
             data_directory: self.directory.join(name),
             port,
+            has_module: self.has_module,
             binary_directory: self.binary_directory.clone(),
             owner: self.owner,
             process: None,
         })
+    }
+
+    /// Makes the next start load the walbroker module, and returns the path of that library. Cargo
+    /// builds it beside each test or benchmark whose package depends on `walbroker-postgres-module`.
+    pub fn load_module(&mut self) -> anyhow::Result<PathBuf> {
+        let source = std::env::current_exe()?.with_file_name("libwalbroker_postgres_module.so");
+        let content = fs::read(&source).with_context(|| format!("cannot read {source:?}"))?;
+        let path = self.write_file("walbroker.so", &content)?;
+        self.append_settings(&format!("shared_preload_libraries = '{}'", path.display()))?;
+        self.has_module = true;
+        Ok(path)
     }
 
     /// Creates a directory that the server's user owns.

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use backon::{ConstantBuilder, Retryable};
+use clap::builder::BoolishValueParser;
 use walbroker_catalog::ConsumerSpec;
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::TimelineId;
 use walbroker_postgres::{
     PostgresError, PrefetchDirectory, PrimarySettings, TimelineSettings, WalFile, format_lsn,
+    read_wal_file, require_no_streaming,
 };
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
@@ -84,6 +86,10 @@ pub(crate) struct RestoreArguments {
     file_name: String,
     /// Path to write it to: %p
     output_path: PathBuf,
+    /// Accepts a standby with primary_conninfo. It can replay WAL that a failover abandons, and then
+    /// needs pg_rewind or a new base backup
+    #[arg(long, env = "WALBROKER_PG_ALLOW_STREAMING", value_parser = BoolishValueParser::new())]
+    allow_streaming: bool,
     /// Prefetch the following files instead
     #[arg(long, hide = true, env = PREFETCH_VARIABLE)]
     prefetch: bool,
@@ -240,6 +246,7 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
         timeline,
         file_name,
         output_path,
+        allow_streaming,
         prefetch,
         client: settings,
     } = arguments;
@@ -274,8 +281,12 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
     }
     let content = retry_operation(timeout, || async {
         let client = Client::connect_to_timeline(&settings, timeline).await?;
-        walbroker_postgres::read_wal_file(&client, timeline, &file_name, data_directory, timeout)
-            .await
+        let file = read_wal_file(&client, timeline, &file_name, data_directory, timeout).await?;
+        // Checked last, because the setting can change while the read waits.
+        if !allow_streaming && !file_name.ends_with(".history") {
+            require_no_streaming(data_directory)?;
+        }
+        Ok(file)
     })
     .await?;
     let file = content.ok_or_else(|| MissingFile(file_name.clone()))?;
@@ -357,6 +368,6 @@ async fn retry_operation<T, F: Future<Output = Result<T, PostgresError>>>(
                 .without_max_times(),
         )
         .when(|error| error.is_transient() && start_time.elapsed() < timeout)
-        .notify(|error, _| eprintln!("waiting for the cluster: {error}"))
+        .notify(|error, _| eprintln!("waiting: {error}"))
         .await
 }

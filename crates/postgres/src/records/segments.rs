@@ -69,7 +69,8 @@ pub(crate) async fn has_broken_link(
     let link = find_record_link(client, spec, header_lsn, wal, lsn).await?;
     Ok(link.is_some_and(|link| match link.previous_lsn {
         Some(previous_lsn) => link.stated_lsn != Some(previous_lsn),
-        None => link.stated_lsn.is_none(),
+        // The first record after `pg_resetwal` has no predecessor.
+        None => link.stated_lsn.is_none_or(|lsn| lsn == Lsn(0)),
     }))
 }
 

@@ -41,7 +41,7 @@ async fn switch_segment(primary: &LocalPostgres) -> String {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn standby_replays_an_incomplete_segment_and_archives_only_the_complete_one() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut standby = start_archiving_standby(&mut fixture).await;
     let settings = format_upstream_setting(&standby)
         + "\nrestore_command = ''\nwal_receiver_status_interval = 1";

@@ -81,7 +81,7 @@ async fn empty_branch_at_a_segment_boundary_hides_the_abandoned_commits() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_from_an_empty_timeline_promotes_a_standby_of_its_predecessor() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let backup = fixture.create_backup("recovery.signal").await;
     let mut first = fixture.start_streaming_standby("first").await;
     let mut second = fixture.start_streaming_standby("second").await;
@@ -192,7 +192,7 @@ async fn store_from_before_a_failover_does_not_end_the_log() {
 #[ignore = "needs PostgreSQL"]
 async fn outdated_store_is_detected_without_a_quorum_of_its_newest_timeline() {
     let mut fixture =
-        Fixture::start_with_cluster(&["init"], |settings| settings.log_node_count = 6).await;
+        Fixture::start_with_cluster(&["init"], true, |settings| settings.log_node_count = 6).await;
     let first = fixture.spec;
     let switch_lsn = fixture.client.seal_timeline(first.id).await.unwrap();
     let is_unused = |node: &NodeId| !first.membership.members.contains(node);

@@ -18,6 +18,8 @@ use crate::support::{BINARY, TIMEOUT, TestCluster, wait_until};
 
 pub(super) const SEGMENT_BYTES: u64 = 1 << 20;
 
+pub(super) const MISSING_MODULE_VARIABLE: &str = "WALBROKER_PG_ALLOW_MISSING_MODULE";
+
 /// A primary whose synchronous standby is `postgres ingest`.
 pub(super) struct Fixture {
     pub(super) ingest: ChildProcess,
@@ -37,6 +39,9 @@ pub(super) fn build_primary_command(
         .args(arguments)
         .arg(format!("--pg-port={}", primary.port))
         .env("PGPASSWORD", PASSWORD);
+    if !primary.has_module {
+        command.env(MISSING_MODULE_VARIABLE, "1");
+    }
     command
 }
 
@@ -49,11 +54,21 @@ pub(super) fn spawn_ingest(
     ChildProcess::spawn(command, &cluster.get_directory().join("ingest.log")).unwrap()
 }
 
-pub(super) async fn start_primary(cluster: &mut TestCluster, name: &str) -> LocalPostgres {
+pub(super) async fn create_primary(cluster: &mut TestCluster, name: &str) -> LocalPostgres {
     let port = cluster.allocate_address().unwrap().port();
-    let mut primary = LocalPostgres::create(&cluster.get_directory().join(name), port, 1)
-        .await
-        .unwrap();
+    let directory = cluster.get_directory().join(name);
+    LocalPostgres::create(&directory, port, 1).await.unwrap()
+}
+
+pub(super) async fn start_primary(
+    cluster: &mut TestCluster,
+    name: &str,
+    has_module: bool,
+) -> LocalPostgres {
+    let mut primary = create_primary(cluster, name).await;
+    if has_module {
+        primary.load_module().unwrap();
+    }
     primary
         .append_settings("synchronous_standby_names = 'walbroker'")
         .unwrap();
@@ -106,8 +121,13 @@ impl Fixture {
         Self::start_with(&["init", "--consumer=5000"], &[]).await
     }
 
+    /// For tests that write WAL beyond the quorum with `synchronous_commit = local`. Standbys may stream.
+    pub(super) async fn start_without_module() -> Self {
+        Self::start_with_cluster(&["init", "--consumer=5000"], false, |_| {}).await
+    }
+
     pub(super) async fn start_with(init_arguments: &[&str], log_node_arguments: &[&str]) -> Self {
-        Self::start_with_cluster(init_arguments, |settings| {
+        Self::start_with_cluster(init_arguments, true, |settings| {
             (settings.log_node_arguments).extend(log_node_arguments.iter().map(|&it| it.into()));
         })
         .await
@@ -115,6 +135,7 @@ impl Fixture {
 
     pub(super) async fn start_with_cluster(
         init_arguments: &[&str],
+        has_module: bool,
         configure_cluster: impl FnOnce(&mut ClusterSettings),
     ) -> Self {
         let mut cluster = TestCluster::create(|settings| {
@@ -130,7 +151,7 @@ impl Fixture {
         read_output(Command::new("cp").arg(BINARY).arg(binary_path))
             .await
             .unwrap();
-        let primary = start_primary(&mut cluster, "postgres").await;
+        let primary = start_primary(&mut cluster, "postgres", has_module).await;
         let timeline = read_output(&mut build_primary_command(
             &cluster,
             &primary,
@@ -236,7 +257,13 @@ impl Fixture {
             .create_backup(name, port, "none")
             .await
             .unwrap();
-        let restore_command = self.format_shell_command("restore-wal", "%f %p --timeout 90s");
+        let flag = if backup.has_module {
+            ""
+        } else {
+            "--allow-streaming"
+        };
+        let arguments = format!("%f %p --timeout 90s {flag}");
+        let restore_command = self.format_shell_command("restore-wal", &arguments);
         backup
             .append_settings(&format!(
                 "synchronous_standby_names = ''\nrestore_command = {restore_command}"
@@ -286,8 +313,28 @@ impl Fixture {
         state.map(|state| state.progress).unwrap_or_default()
     }
 
+    /// Asserts that pgbench has logged more than `min_count` transactions, and that `server` has each.
+    pub(super) async fn expect_acknowledged_transactions(
+        &self,
+        server: &LocalPostgres,
+        min_count: usize,
+    ) {
+        let counts = self.count_acknowledged_transactions();
+        assert!(counts.values().sum::<usize>() > min_count, "{counts:?}");
+        for (client, count) in counts {
+            let sql = format!(
+                "SELECT count(DISTINCT number) FROM transfers WHERE client = {client} AND number <= {count}"
+            );
+            assert_eq!(
+                server.run_query(&sql).await.unwrap(),
+                count.to_string(),
+                "client {client}"
+            );
+        }
+    }
+
     /// Returns the number of transactions that pgbench logged as complete, for each client.
-    pub(super) fn count_acknowledged_transactions(&self) -> BTreeMap<String, usize> {
+    fn count_acknowledged_transactions(&self) -> BTreeMap<String, usize> {
         let mut paths = fs::read_dir(&self.primary.directory)
             .unwrap()
             .map(|entry| entry.unwrap().path());

@@ -17,7 +17,7 @@ pub(super) async fn rewind_first_primary(
     wal_method: &str,
     failover_count: usize,
 ) -> anyhow::Result<String> {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut server = fixture.create_backup("recovery.signal").await;
     server
         .append_settings(
@@ -27,6 +27,7 @@ pub(super) async fn rewind_first_primary(
     complete_recovery(&mut server).await;
     let sql = format!("CREATE ROLE replicator LOGIN REPLICATION PASSWORD '{PASSWORD}'");
     server.run_query(&sql).await.unwrap();
+    enable_synchronous_ingest(&mut server).await;
     let flags = ["--independent", "--pg-user", init_role];
     let timeline = fixture.run_init(&server, &flags).await;
     fixture.attach_primary(server, &timeline).await;
@@ -79,7 +80,7 @@ async fn rewind_succeeds_after_a_backup_without_wal() {
 #[ignore = "needs PostgreSQL"]
 async fn failover_from_the_highest_timeline_number_seals_nothing() {
     let mut fixture = Fixture::start().await;
-    let mut server = start_primary(&mut fixture.cluster, "renumbered").await;
+    let mut server = start_primary(&mut fixture.cluster, "renumbered", false).await;
     server.stop_server(Signal::INT).await.unwrap();
     let mut command = server.build_command("pg_resetwal");
     command.args(["--next-wal-file=0000FFFF0000000000000100", "primary"]);

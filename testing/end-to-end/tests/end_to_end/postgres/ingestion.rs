@@ -6,11 +6,14 @@ use std::process::Command;
 use walbroker_core::{CatalogVersion, Lsn};
 use walbroker_harness::postgres::read_output;
 use walbroker_local_cluster::ChildProcess;
+use walbroker_postgres::format_lsn;
 use walbroker_remote_store::keys::{format_batch_key, format_segment_key};
 
 use super::fixture::*;
 use super::initialization::start_copy;
 use super::operations::*;
+use super::promotions::recover_rows;
+use super::restart_points::end_timeline_with_switch;
 use crate::support::{expect_failure, wait_until};
 
 #[tokio::test]
@@ -73,7 +76,7 @@ async fn new_ingest_resumes_after_a_crash_without_the_stored_segments() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn new_ingest_refuses_a_diverged_copy_without_the_stored_segments() {
-    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    let mut fixture = Fixture::start_with_cluster(&["init"], false, |_| {}).await;
     let copy = start_copy(&mut fixture).await;
     let divergence_lsn = query_lsn(&copy, "pg_current_wal_flush_lsn()").await;
     fixture.primary.start_server().await.unwrap();
@@ -173,4 +176,57 @@ impl Drop for FifoGuard {
         );
         _ = std::fs::remove_file(&self.0);
     }
+}
+
+/// The timeline ends at a segment boundary, after a WAL switch or inside a record.
+async fn expect_refusal_after_reset(is_inside_record: bool) {
+    let mut fixture = Fixture::start_without_module().await;
+    let lsn = if is_inside_record {
+        Lsn(fixture.write_unconfirmed_record(3 * SEGMENT_BYTES).await.0 - SEGMENT_BYTES)
+    } else {
+        fixture.ingest.kill_process().unwrap();
+        query_lsn(&fixture.primary, "pg_switch_wal()").await
+    };
+    let end_lsn = Lsn(lsn.0.next_multiple_of(SEGMENT_BYTES));
+    fixture.crash_primary_at(end_lsn).await;
+    // The new WAL starts after the last file.
+    let directory = fixture.primary.data_directory.join("pg_wal");
+    let remove_segment = |index| fs::remove_file(directory.join(format_file_name(index)));
+    (end_lsn.0 / SEGMENT_BYTES..).find(|&index| remove_segment(index).is_err());
+    let mut command = fixture.primary.build_command("pg_resetwal");
+    read_output(command.args(["--force", "primary"]))
+        .await
+        .unwrap();
+    fixture.primary.start_server().await.unwrap();
+    let message = format!(
+        "diverged from the timeline at or before LSN {}",
+        format_lsn(end_lsn)
+    );
+    expect_failure(fixture.build_ingest_command(&fixture.primary), &message).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn ingest_refuses_reset_wal_after_a_switch() {
+    expect_refusal_after_reset(false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn ingest_refuses_reset_wal_inside_a_record() {
+    expect_refusal_after_reset(true).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn ingest_continues_at_a_boundary_whose_previous_segment_is_removed() {
+    let mut fixture = Fixture::start().await;
+    let backup = fixture.create_backup("recovery.signal").await;
+    fixture.insert_rows(1).await;
+    let name = end_timeline_with_switch(&mut fixture).await;
+    fixture.primary.run_query("CHECKPOINT").await.unwrap();
+    fs::remove_file(fixture.primary.data_directory.join("pg_wal").join(name)).unwrap();
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
+    assert_eq!(recover_rows(backup, "").await, "2");
 }

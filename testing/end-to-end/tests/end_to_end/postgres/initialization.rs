@@ -228,7 +228,7 @@ async fn repeated_failover_to_a_copy_loses_no_commit() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn init_refuses_a_promoted_server_that_commits_asynchronously() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut backup = fixture.create_backup("recovery.signal").await;
     fixture.insert_rows(1).await;
     fixture.fence_timeline().await;
@@ -237,4 +237,35 @@ async fn init_refuses_a_promoted_server_that_commits_asynchronously() {
     expect_failure(command, "synchronous_standby_names").await;
     enable_synchronous_ingest(&mut backup).await;
     fixture.run_init(&backup, &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn init_refuses_a_primary_that_has_lost_its_slot() {
+    let mut fixture = Fixture::start().await;
+    let timeline = fixture.spec.id;
+    fixture.ingest.kill_process().unwrap();
+    crash_and_restart(&mut fixture.primary).await;
+    let sql = format!("SELECT pg_drop_replication_slot('walbroker_{timeline}')");
+    fixture.primary.run_query(&sql).await.unwrap();
+    let command = fixture.build_init_command(&fixture.primary, &[]);
+    expect_failure(command, &format!("already has timeline {timeline}")).await;
+    assert_eq!(list_slots(&fixture.primary).await, "");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn independent_branch_of_a_template_blocks_no_other_copy() {
+    let mut fixture = Fixture::start().await;
+    let mut branch = fixture.create_backup("recovery.signal").await;
+    let port = fixture.cluster.allocate_address().unwrap().port();
+    let primary = &fixture.primary;
+    let mut copy = primary.create_backup("copy", port, "stream").await.unwrap();
+    fixture.insert_rows(1).await;
+    complete_recovery(&mut branch).await;
+    fixture
+        .run_init(&branch, &["--independent", "--tenant=7"])
+        .await;
+    copy.start_server().await.unwrap();
+    fixture.run_init(&copy, &["--tenant=7"]).await;
 }

@@ -11,14 +11,17 @@ mod ingestion;
 mod initialization;
 mod interruptions;
 mod known_issues;
+mod module;
 mod operations;
 mod overlaps;
 mod prefetch;
 mod promotions;
 mod records;
+mod requirements;
 mod restart_points;
 mod slots;
 mod standbys;
+mod streaming;
 mod unlinked;
 
 use std::fs;
@@ -91,18 +94,9 @@ async fn recovery_after_faults_finds_every_acknowledged_transaction() {
     expect_exit(&mut pgbench, "aborted").await;
 
     complete_recovery(&mut backup).await;
-    let counts = fixture.count_acknowledged_transactions();
-    assert!(counts.values().sum::<usize>() > 15_000, "{counts:?}");
-    for (client, count) in counts {
-        let sql = format!(
-            "SELECT count(DISTINCT number) FROM transfers WHERE client = {client} AND number <= {count}"
-        );
-        assert_eq!(
-            backup.run_query(&sql).await.unwrap(),
-            count.to_string(),
-            "client {client}"
-        );
-    }
+    fixture
+        .expect_acknowledged_transactions(&backup, 15_000)
+        .await;
     let sql = "SELECT sum(abalance) = (SELECT sum(delta) FROM transfers) FROM pgbench_accounts";
     assert_eq!(backup.run_query(sql).await.unwrap(), "t");
     fixture.check_uploaded_segments().await;
@@ -178,7 +172,7 @@ async fn missing_restart_point_blocks_trimming_and_no_commit() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn standby_releases_the_log_and_takes_over() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut standby = fixture.create_backup("standby.signal").await;
     let cleanup_command = fixture.format_shell_command("report-durable", "%r --timeout 90s");
     standby
@@ -290,7 +284,7 @@ async fn standby_releases_the_log_and_takes_over() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn ingest_follows_restarts_and_refuses_other_primaries() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let port = fixture.cluster.allocate_address().unwrap().port();
     let mut snapshot = fixture
         .primary
@@ -306,7 +300,7 @@ async fn ingest_follows_restarts_and_refuses_other_primaries() {
     let mut command = fixture.build_ingest_command(&fixture.primary);
     command.env("PGPASSWORD", "incorrect");
     expect_failure(command, "password authentication failed").await;
-    let other = start_primary(&mut fixture.cluster, "other").await;
+    let other = start_primary(&mut fixture.cluster, "other", false).await;
     expect_failure(
         fixture.build_ingest_command(&other),
         "holds the WAL of database system",
@@ -329,6 +323,7 @@ async fn ingest_follows_restarts_and_refuses_other_primaries() {
         .run_query("CREATE TABLE diverged AS SELECT generate_series(1, 100000)")
         .await
         .unwrap();
+    enable_synchronous_ingest(&mut snapshot).await;
     expect_failure(fixture.build_ingest_command(&snapshot), "has diverged").await;
     fixture.insert_rows(10).await;
     assert!(!fixture.ingest.read_log_tail().unwrap().contains(PASSWORD));
@@ -337,7 +332,7 @@ async fn ingest_follows_restarts_and_refuses_other_primaries() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn rollback_is_refused_although_both_logs_end_in_the_same_padding() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     fixture.primary.stop_server(Signal::INT).await.unwrap();
     let snapshot_directory = fixture.primary.directory.join("snapshot");
     let mut copy = std::process::Command::new("cp");

@@ -49,6 +49,20 @@ pub(super) async fn crash_and_restart(server: &mut LocalPostgres) {
     server.start_server().await.unwrap();
 }
 
+pub(super) async fn restart_with_settings(server: &mut LocalPostgres, settings: &str) {
+    server.append_settings(settings).unwrap();
+    crash_and_restart(server).await;
+}
+
+/// Appends `settings`, and waits until the server has reloaded them.
+pub(super) async fn reload_settings(server: &mut LocalPostgres, settings: &str) {
+    server.append_settings(settings).unwrap();
+    let sql = "SELECT pg_conf_load_time() FROM pg_reload_conf()";
+    let load_time = server.run_query(sql).await.unwrap();
+    let condition = format!("pg_conf_load_time() > '{load_time}'");
+    server.wait_for_condition(&condition).await.unwrap();
+}
+
 pub(super) fn read_server_log(server: &LocalPostgres) -> String {
     fs::read_to_string(server.data_directory.with_extension("log")).unwrap()
 }
@@ -138,4 +152,11 @@ impl Fixture {
         }
         client.close().await;
     }
+}
+
+/// Fails over to a server that stops before its timeline has a record.
+pub(super) async fn fail_over_to_empty_timeline(fixture: &mut Fixture, mut standby: LocalPostgres) {
+    fixture.destroy_primary().await;
+    fixture.run_failover(&standby).await;
+    standby.stop_server(Signal::QUIT).await.unwrap();
 }

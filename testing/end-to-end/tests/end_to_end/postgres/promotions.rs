@@ -25,7 +25,7 @@ pub(super) async fn recover_rows(mut backup: LocalPostgres, settings: &str) -> S
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn one_base_backup_recovers_to_any_point_across_two_failovers() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let first_timeline = fixture.spec.id.to_string();
     let latest = fixture
         .create_named_backup("latest", "recovery.signal")
@@ -127,7 +127,7 @@ async fn one_base_backup_recovers_to_any_point_across_two_failovers() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn standby_that_is_segments_ahead_of_the_quorum_keeps_its_wal() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let backup = fixture.create_backup("recovery.signal").await;
     let before_ingest = fixture
         .create_named_backup("before_ingest", "recovery.signal")
@@ -172,7 +172,7 @@ async fn standby_that_is_segments_ahead_of_the_quorum_keeps_its_wal() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn server_without_every_commit_is_linked_only_on_request() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let backup = fixture.create_backup("recovery.signal").await;
     let mut clone = fixture
         .create_named_backup("clone", "recovery.signal")

@@ -27,7 +27,7 @@ async fn restart_and_commit(fixture: &mut Fixture) {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn record_ends_agree_with_pg_walinspect_wherever_the_log_ends() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let primary = &fixture.primary;
     primary.append_settings("wal_keep_size = '64MB'").unwrap();
     let sql = "CREATE EXTENSION pg_walinspect";
@@ -93,7 +93,7 @@ async fn record_ends_agree_with_pg_walinspect_wherever_the_log_ends() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn commits_after_an_aborted_record_are_not_lost() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut backup = fixture.create_backup("recovery.signal").await;
     // While this file exists, the standby's restore_command returns nothing new.
     let pause_path = fixture.primary.directory.join("pause");
@@ -149,7 +149,7 @@ async fn log_that_ends_in_switch_padding_has_a_successor() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn standby_follows_a_log_that_ends_inside_a_record_at_a_segment_boundary() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let first = fixture.start_standby("first", "").await;
     let mut second = fixture.start_standby("second", "").await;
     abort_record(&mut fixture, SEGMENT_BYTES).await;

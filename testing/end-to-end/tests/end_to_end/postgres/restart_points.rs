@@ -46,7 +46,7 @@ pub(super) async fn remove_segment(upstream: &LocalPostgres, standby: &LocalPost
 
 /// The timeline ends with `idle_segment_count` segments that have only a checkpoint.
 async fn fail_over_after_restart_point(idle_segment_count: usize) {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     // A transaction of autovacuum could end beyond the timeline.
     fixture.primary.append_settings("autovacuum = off").unwrap();
     let sql = "SELECT pg_reload_conf()";
@@ -81,16 +81,20 @@ async fn failover_finds_the_last_commit_before_idle_segments() {
     fail_over_after_restart_point(2).await;
 }
 
-async fn expect_refused_failover(fixture: &Fixture, standby: &LocalPostgres) {
+pub(super) async fn expect_refused_failover(
+    fixture: &Fixture,
+    standby: &LocalPostgres,
+    message: &str,
+) {
     let arguments = ["failover", &fixture.spec.id.to_string(), "--timeout=20s"];
     let command = build_primary_command(&fixture.cluster, standby, &arguments);
-    expect_failure(command, "the standby lacks the WAL file").await;
+    expect_failure(command, message).await;
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_refuses_a_standby_whose_last_commit_is_not_the_last_of_the_timeline() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut standby = fixture.start_streaming_standby("standby").await;
     fixture.insert_rows(1).await;
     fixture.ingest.kill_process().unwrap();
@@ -118,13 +122,13 @@ async fn failover_refuses_a_standby_whose_last_commit_is_not_the_last_of_the_tim
     let name = end_timeline_with_edited_wal(&mut fixture, swap_timestamps).await;
     remove_segment(&fixture.primary, &standby, &name).await;
     fixture.primary.stop_server(Signal::QUIT).await.unwrap();
-    expect_refused_failover(&fixture, &standby).await;
+    expect_refused_failover(&fixture, &standby, "the standby lacks the WAL file").await;
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_refuses_a_standby_that_has_removed_the_segment_after_the_timeline() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let standby = fixture.start_streaming_standby("standby").await;
     fixture.insert_rows(1).await;
     end_timeline_with_switch(&mut fixture).await;
@@ -134,13 +138,13 @@ async fn failover_refuses_a_standby_that_has_removed_the_segment_after_the_timel
     let name = fixture.primary.run_query(sql).await.unwrap();
     remove_segment(&fixture.primary, &standby, &name).await;
     fixture.primary.stop_server(Signal::QUIT).await.unwrap();
-    expect_refused_failover(&fixture, &standby).await;
+    expect_refused_failover(&fixture, &standby, "the standby lacks the WAL file").await;
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_ignores_only_the_padding_of_a_switched_segment() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let backup = fixture.create_backup("recovery.signal").await;
     let mut standby = fixture.start_streaming_standby("standby").await;
     fixture.insert_rows(1).await;
@@ -206,7 +210,7 @@ async fn start_standby_beyond_link(
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_accepts_a_restarted_standby_of_a_server_that_was_linked_at_a_boundary() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let backup = fixture.create_backup("recovery.signal").await;
     let standby = start_standby_beyond_link(&mut fixture, true).await;
     let timeline = fixture.run_failover(&standby).await;
@@ -218,7 +222,7 @@ async fn failover_accepts_a_restarted_standby_of_a_server_that_was_linked_at_a_b
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn link_of_another_server_is_no_evidence_for_a_standby() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let standby = start_standby_beyond_link(&mut fixture, false).await;
-    expect_refused_failover(&fixture, &standby).await;
+    expect_refused_failover(&fixture, &standby, "the standby lacks the WAL file").await;
 }

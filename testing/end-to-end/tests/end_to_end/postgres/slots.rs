@@ -14,7 +14,7 @@ use crate::support::{expect_failure, wait_until};
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_that_is_killed_during_the_promotion_can_be_repeated() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut standby = fixture.start_standby("standby", PAUSED_PROMOTION).await;
     fixture.insert_rows(1).await;
     fixture.interrupt_failover(&mut standby).await;
@@ -60,7 +60,7 @@ async fn commit_after_crash(mut fixture: Fixture, mut server: LocalPostgres, tim
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn slot_of_failover_keeps_its_position_in_a_crash() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let standby = start_advanced_standby(&mut fixture).await;
     let timeline = fixture.run_failover(&standby).await;
     commit_after_crash(fixture, standby, &timeline).await;
@@ -69,7 +69,7 @@ async fn slot_of_failover_keeps_its_position_in_a_crash() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn slot_of_init_keeps_its_position_in_a_crash() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let standby = start_advanced_standby(&mut fixture).await;
     fixture.fence_timeline().await;
     standby.run_query("SELECT pg_promote()").await.unwrap();
@@ -96,7 +96,7 @@ async fn run_init_as_replicator(fixture: &mut Fixture) -> (LocalPostgres, String
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn init_rewinds_the_slot_for_a_role_that_may_only_replicate() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let (standby, timeline) = run_init_as_replicator(&mut fixture).await;
     commit_after_crash(fixture, standby, &timeline).await;
 }

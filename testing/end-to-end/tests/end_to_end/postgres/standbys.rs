@@ -4,7 +4,6 @@ use std::process::Stdio;
 
 use walbroker_core::TimelineId;
 use walbroker_harness::postgres::LocalPostgres;
-use walbroker_local_cluster::ChildProcess;
 use walbroker_local_cluster::Signal;
 
 use super::fixture::*;
@@ -15,7 +14,7 @@ use crate::support::{expect_failure, wait_until};
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn streaming_standby_follows_a_promotion_beyond_the_sealed_end() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut first = fixture.start_streaming_standby("first").await;
     let mut second = fixture.start_streaming_standby("second").await;
     fixture.insert_rows(100).await;
@@ -61,7 +60,7 @@ async fn failover_to_a_standby_whose_restore_command_fails_seals_nothing() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_refuses_a_standby_that_would_commit_asynchronously() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let settings = "synchronous_standby_names = ''";
     let standby = fixture.start_standby("standby", settings).await;
     let command = fixture.build_failover_command(&standby);
@@ -124,7 +123,7 @@ async fn promotion_of_the_consumer_releases_the_predecessor() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn second_failover_in_one_segment_needs_no_partial_file() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     // A promotion then renames the old timeline's last segment to `.partial`.
     let settings = "archive_mode = on\narchive_command = 'true'\nwal_keep_size = '64MB'";
     fixture.primary.append_settings(settings).unwrap();
@@ -177,7 +176,7 @@ async fn restart_standby_with_abandoned_wal(
     first_record_bytes: Option<u64>,
     last_shared_sql: &str,
 ) {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut first = fixture.start_streaming_standby("first").await;
     let mut second = fixture.start_streaming_standby("second").await;
     fixture.insert_rows(100).await;
@@ -222,7 +221,7 @@ async fn restart_standby_with_abandoned_wal(
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_refuses_a_server_whose_commits_another_standby_can_confirm() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let settings = "synchronous_standby_names = 'ANY 1 (walbroker, other)'";
     let standby = fixture.start_standby("standby", settings).await;
     expect_failure(fixture.build_failover_command(&standby), settings).await;
@@ -232,7 +231,7 @@ async fn failover_refuses_a_server_whose_commits_another_standby_can_confirm() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_refuses_a_promoted_server_that_commits_asynchronously() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut backup = fixture.create_backup("recovery.signal").await;
     fixture.primary.stop_server(Signal::INT).await.unwrap();
     complete_recovery(&mut backup).await;
@@ -292,7 +291,7 @@ pub(super) async fn fail_over_behind_standby(
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn standby_ahead_of_the_promoted_one_stops_and_follows_after_a_restart() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut standby = fail_over_behind_standby(&mut fixture, false).await;
     standby.start_server().await.unwrap();
     wait_for_rows(&mut standby, 150).await;
@@ -300,9 +299,9 @@ async fn standby_ahead_of_the_promoted_one_stops_and_follows_after_a_restart() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn failover_refuses_a_synchronous_standby_name_that_is_a_default() {
-    let mut fixture = Fixture::start().await;
-    for name in ["walreceiver", "main"] {
+async fn failover_refuses_a_second_synchronous_standby() {
+    let mut fixture = Fixture::start_without_module().await;
+    for name in ["walreceiver", "main", "reporting"] {
         let setting = format!("synchronous_standby_names = '2 (walbroker, {name})'");
         let standby = fixture
             .start_standby(name, &format!("{setting}\ncluster_name = 'main'"))
@@ -310,77 +309,4 @@ async fn failover_refuses_a_synchronous_standby_name_that_is_a_default() {
         expect_failure(fixture.build_failover_command(&standby), &setting).await;
     }
     fixture.insert_rows(1).await;
-}
-
-const REPORTING_SETTING: &str = "synchronous_standby_names = '2 (walbroker, reporting)'";
-const DUPLICATE_MESSAGE: &str = "several standbys have the application_name \"reporting\"";
-
-/// Starts a standby that streams with `upstream_setting` under `application_name`, and waits for its connection.
-async fn start_named_standby(
-    fixture: &mut Fixture,
-    upstream_setting: &str,
-    application_name: &str,
-) -> LocalPostgres {
-    let parameters = format!("application_name={application_name} user=");
-    let settings = upstream_setting.replace("user=", &parameters);
-    let mut standby = fixture.start_standby(application_name, &settings).await;
-    let condition = "status = 'streaming' FROM pg_stat_wal_receiver";
-    standby.wait_for_condition(condition).await.unwrap();
-    standby
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn ingest_reports_two_standbys_with_one_synchronous_name() {
-    let mut fixture = Fixture::start().await;
-    let upstream = format_upstream_setting(&fixture.primary);
-    // PostgreSQL ignores the case of these names.
-    let _first = start_named_standby(&mut fixture, &upstream, "reporting").await;
-    let _second = start_named_standby(&mut fixture, &upstream, "Reporting").await;
-    fixture.primary.append_settings(REPORTING_SETTING).unwrap();
-    let sql = "SELECT pg_reload_conf()";
-    fixture.primary.run_query(sql).await.unwrap();
-    wait_until("ingest reports the name", async || {
-        let log = fixture.ingest.read_log_tail().unwrap();
-        log.contains(DUPLICATE_MESSAGE)
-    })
-    .await;
-    fixture.insert_rows(1).await;
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn failover_refuses_a_server_whose_standbys_share_a_synchronous_name() {
-    let mut fixture = Fixture::start().await;
-    let settings = format_upstream_setting(&fixture.primary) + "\n" + REPORTING_SETTING;
-    let mut standby = fixture.start_standby("standby", &settings).await;
-    let upstream = format_upstream_setting(&standby);
-    let _first = start_named_standby(&mut fixture, &upstream, "reporting").await;
-    let mut second = start_named_standby(&mut fixture, &upstream, "Reporting").await;
-    // A name that the setting lacks confirms no commit.
-    let _third = start_named_standby(&mut fixture, &upstream, "other").await;
-    let _fourth = start_named_standby(&mut fixture, &upstream, "Other").await;
-    expect_failure(fixture.build_failover_command(&standby), DUPLICATE_MESSAGE).await;
-    fixture.insert_rows(1).await;
-
-    second.stop_server(Signal::INT).await.unwrap();
-    let condition = "count(*) = 0 FROM pg_stat_replication WHERE application_name = 'Reporting'";
-    standby.wait_for_condition(condition).await.unwrap();
-    fixture.run_failover(&standby).await;
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn base_backup_with_a_synchronous_name_does_not_block_a_failover() {
-    let mut fixture = Fixture::start().await;
-    let settings = format_upstream_setting(&fixture.primary) + "\n" + REPORTING_SETTING;
-    let mut standby = fixture.start_standby("standby", &settings).await;
-    let mut command = standby.build_command("pg_basebackup");
-    command.args(["--pgdata=backup", "--checkpoint=fast", "--max-rate=32k"]);
-    command.env("PGAPPNAME", "reporting");
-    let log_path = fixture.cluster.get_directory().join("backup.log");
-    let _backup = ChildProcess::spawn(command, &log_path).unwrap();
-    let condition = "count(*) = 2 AND bool_or(state = 'backup') FROM pg_stat_replication WHERE application_name = 'reporting'";
-    standby.wait_for_condition(condition).await.unwrap();
-    fixture.run_failover(&standby).await;
 }

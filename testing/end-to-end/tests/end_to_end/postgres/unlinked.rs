@@ -26,7 +26,7 @@ async fn start_unlinked_servers(fixture: &mut Fixture) -> [LocalPostgres; 2] {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_to_the_standby_of_an_unlinked_server_fences_that_server() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let backup = fixture.create_backup("recovery.signal").await;
     let [unlinked, cascading] = start_unlinked_servers(&mut fixture).await;
     let timeline = fixture.run_failover(&cascading).await;
@@ -45,7 +45,7 @@ async fn failover_to_the_standby_of_an_unlinked_server_fences_that_server() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn standby_does_not_mix_two_servers_with_one_timeline_number() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let second = fixture.start_standby("second", "").await;
     let [mut unlinked, cascading] = start_unlinked_servers(&mut fixture).await;
     unlinked.stop_server(Signal::QUIT).await.unwrap();
@@ -81,7 +81,7 @@ async fn wal_of_a_predecessor_overwrites_no_record_of_another_server() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn server_does_not_adopt_a_timeline_that_it_cannot_be_compared_with() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut first = fixture.create_backup("recovery.signal").await;
     let second = fixture.start_standby("second", "").await;
     fixture.insert_rows(100).await;
@@ -126,7 +126,7 @@ async fn standby_that_crashes_after_writing_its_history_file_can_be_promoted_aga
 }
 
 async fn repeat_crashed_promotion(has_history_file: bool) {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut standby = fixture.start_standby("standby", "").await;
     fixture.insert_rows(1).await;
     let end_lsn = fixture.write_unconfirmed_record(1).await;
@@ -205,7 +205,7 @@ async fn start_standby_with_equal_record_positions(fixture: &mut Fixture) -> Loc
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn failover_refuses_a_standby_that_has_removed_the_last_segment() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let standby = start_standby_with_equal_record_positions(&mut fixture).await;
     let arguments = ["failover", &fixture.spec.id.to_string()];
     let command = build_primary_command(&fixture.cluster, &standby, &arguments);
@@ -222,7 +222,7 @@ async fn failover_refuses_a_standby_that_has_removed_the_last_segment() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn promoted_server_with_equal_record_positions_is_not_linked() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let unlinked = start_standby_with_equal_record_positions(&mut fixture).await;
     unlinked.run_query("SELECT pg_promote()").await.unwrap();
     let expected_message = "nothing shows that it replayed";
@@ -235,7 +235,7 @@ async fn promoted_server_with_equal_record_positions_is_not_linked() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn recovered_server_that_has_removed_the_last_segment_is_linked() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_without_module().await;
     let mut backups = Vec::new();
     for name in ["first", "second", "third"] {
         backups.push(fixture.create_named_backup(name, "recovery.signal").await);

@@ -1,0 +1,122 @@
+//! The hooks around each operation that waits for the synchronous standby.
+
+use std::ffi::{CStr, c_char, c_int};
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+
+use crate::STANDBY_NAME;
+use crate::cancellation::{defer_cancellation, resume_cancellation};
+use crate::ffi::{self, Pointer, get_setting, report_message};
+
+static NEXT_UTILITY_HOOK: OnceLock<ffi::ProcessUtility> = OnceLock::new();
+
+pub(crate) unsafe fn install_hooks() {
+    unsafe {
+        ffi::RegisterXactCallback(handle_transaction_event, null_mut());
+        let next_hook = ffi::ProcessUtility_hook;
+        NEXT_UTILITY_HOOK.get_or_init(|| next_hook.unwrap_or(ffi::standard_ProcessUtility));
+        ffi::ProcessUtility_hook = Some(handle_utility_statement);
+    }
+}
+
+unsafe extern "C" fn handle_transaction_event(event: c_int, _argument: Pointer) {
+    unsafe {
+        match event {
+            ffi::XACT_EVENT_PRE_COMMIT => {
+                // The start of a connection is a transaction too.
+                check_standby_name();
+                // A transaction without an id has changed nothing, and does not wait.
+                if ffi::GetTopTransactionIdIfAny() != 0 && !is_maintenance() {
+                    protect_commit();
+                }
+            }
+            ffi::XACT_EVENT_PRE_PREPARE => protect_commit(),
+            ffi::XACT_EVENT_COMMIT | ffi::XACT_EVENT_PREPARE | ffi::XACT_EVENT_ABORT => {
+                resume_cancellation();
+            }
+            _ => {}
+        }
+    }
+}
+
+/// `COMMIT PREPARED` and `ROLLBACK PREPARED` wait inside their statement. The end of the transaction
+/// around that statement resumes cancellation.
+unsafe extern "C" fn handle_utility_statement(
+    statement: Pointer,
+    query: *const c_char,
+    is_read_only_tree: bool,
+    context: c_int,
+    parameters: Pointer,
+    environment: Pointer,
+    receiver: Pointer,
+    completion: Pointer,
+) {
+    unsafe {
+        let tag = CStr::from_ptr(ffi::GetCommandTagName(ffi::CreateCommandTag(statement)));
+        // Both fail in a subtransaction, whose abort would not resume cancellation.
+        if [c"COMMIT PREPARED", c"ROLLBACK PREPARED"].contains(&tag) && !ffi::IsSubTransaction() {
+            protect_commit();
+        }
+        NEXT_UTILITY_HOOK.wait()(
+            statement,
+            query,
+            is_read_only_tree,
+            context,
+            parameters,
+            environment,
+            receiver,
+            completion,
+        );
+    }
+}
+
+/// Returns whether no client learns of this process's commits: those of autovacuum, which always has
+/// `synchronous_commit = local`, and the removal of temporary tables at the end of a session.
+unsafe fn is_maintenance() -> bool {
+    unsafe {
+        ffi::proc_exit_inprogress
+            || CStr::from_ptr(ffi::GetBackendTypeDesc(ffi::MyBackendType)) == c"autovacuum worker"
+    }
+}
+
+/// Raises an error, unless only walbroker's confirmation or the end of this process can end the wait of
+/// the commit that follows.
+unsafe fn protect_commit() {
+    unsafe {
+        if ffi::synchronous_commit < ffi::SYNCHRONOUS_COMMIT_REMOTE_WRITE {
+            report_message(
+                ffi::ERROR,
+                c"cannot commit without walbroker, as synchronous_commit = local or off would",
+                c"Set synchronous_commit = on in the session, role, database, subscription or server that changes it.",
+            );
+        }
+        if ffi::max_wal_senders == 0 {
+            report_message(
+                ffi::ERROR,
+                c"cannot commit without walbroker, as max_wal_senders = 0 would",
+                c"Raise max_wal_senders, and restart the server.",
+            );
+        }
+        // Before the minor releases of May 2025, no commit waits until the checkpointer has called this.
+        ffi::SyncRepUpdateSyncStandbysDefined();
+        defer_cancellation();
+    }
+}
+
+/// Ends a replication connection that could confirm commits, but is not from `walbroker postgres`.
+unsafe fn check_standby_name() {
+    unsafe {
+        if ffi::am_walsender
+            && get_setting(c"application_name")
+                .to_bytes()
+                .eq_ignore_ascii_case(STANDBY_NAME.to_bytes())
+            && get_setting(c"walbroker.client_version").is_empty()
+        {
+            report_message(
+                ffi::FATAL,
+                c"application_name \"walbroker\" is reserved for walbroker postgres, version 0.6.0 or later",
+                c"Give this replication client another application_name. A standby's default is its cluster_name.",
+            );
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The part of PostgreSQL's C interface that this module uses.
+//!
+//! Every item has the same type and value in versions 15 to 18, and no structure of the server is
+//! dereferenced. One build therefore serves all of them, and needs no header. Compare this file with
+//! the headers of a new version before extending [`SUPPORTED_VERSIONS`].
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ops::RangeInclusive;
+
+pub(crate) const SUPPORTED_VERSIONS: RangeInclusive<c_int> = 15..=18;
+
+pub(crate) const LOG: c_int = 15;
+pub(crate) const WARNING: c_int = 19;
+pub(crate) const ERROR: c_int = 21;
+pub(crate) const FATAL: c_int = 22;
+
+pub(crate) const PGC_INTERNAL: c_int = 0;
+pub(crate) const PGC_POSTMASTER: c_int = 1;
+pub(crate) const PGC_S_OVERRIDE: c_int = 10;
+
+pub(crate) const XACT_EVENT_COMMIT: c_int = 0;
+pub(crate) const XACT_EVENT_ABORT: c_int = 2;
+pub(crate) const XACT_EVENT_PREPARE: c_int = 4;
+pub(crate) const XACT_EVENT_PRE_COMMIT: c_int = 5;
+pub(crate) const XACT_EVENT_PRE_PREPARE: c_int = 7;
+
+pub(crate) const SYNCHRONOUS_COMMIT_REMOTE_WRITE: c_int = 2;
+pub(crate) const DEST_REMOTE: c_int = 2;
+
+/// `object_not_in_prerequisite_state`, SQLSTATE 55000, with 6 bits for each character.
+const ERRCODE_INVALID_STATE: c_int = 5 | 5 << 6;
+
+pub(crate) type Pointer = *mut c_void;
+
+pub(crate) type ProcessUtility =
+    unsafe extern "C" fn(Pointer, *const c_char, bool, c_int, Pointer, Pointer, Pointer, Pointer);
+
+/// `Pg_magic_struct`. Version 18 has added the last two fields, and `byte_count` tells the layouts apart.
+#[repr(C)]
+pub(crate) struct ModuleMagic {
+    pub(crate) byte_count: c_int,
+    pub(crate) server_version: c_int,
+    pub(crate) max_function_argument_count: c_int,
+    pub(crate) max_index_key_count: c_int,
+    pub(crate) name_bytes: c_int,
+    pub(crate) is_float8_by_value: c_int,
+    pub(crate) product: [u8; 32],
+    pub(crate) module_name: *const c_char,
+    pub(crate) module_version: *const c_char,
+}
+
+unsafe extern "C" {
+    pub(crate) static mut ActivePortal: Pointer;
+    pub(crate) static mut IsBinaryUpgrade: bool;
+    pub(crate) static mut IsPostmasterEnvironment: bool;
+    pub(crate) static mut MyBackendType: c_int;
+    pub(crate) static mut ProcessUtility_hook: Option<ProcessUtility>;
+    pub(crate) static mut QueryCancelPending: c_int;
+    pub(crate) static mut am_walsender: bool;
+    pub(crate) static mut max_wal_senders: c_int;
+    pub(crate) static mut proc_exit_inprogress: bool;
+    pub(crate) static mut process_shared_preload_libraries_in_progress: bool;
+    pub(crate) static mut synchronous_commit: c_int;
+    pub(crate) static mut whereToSendOutput: c_int;
+
+    pub(crate) fn CreateCommandTag(statement: Pointer) -> c_int;
+    pub(crate) fn DefineCustomStringVariable(
+        name: *const c_char,
+        short_description: *const c_char,
+        long_description: *const c_char,
+        value: *mut *mut c_char,
+        default_value: *const c_char,
+        context: c_int,
+        flags: c_int,
+        check_hook: Pointer,
+        assign_hook: Pointer,
+        show_hook: Pointer,
+    );
+    pub(crate) fn GetBackendTypeDesc(backend_type: c_int) -> *const c_char;
+    pub(crate) fn GetCommandTagName(tag: c_int) -> *const c_char;
+    pub(crate) fn GetTopTransactionIdIfAny() -> u32;
+    pub(crate) fn IsSubTransaction() -> bool;
+    pub(crate) fn RegisterXactCallback(
+        callback: unsafe extern "C" fn(c_int, Pointer),
+        argument: Pointer,
+    );
+    pub(crate) fn SetConfigOption(
+        name: *const c_char,
+        value: *const c_char,
+        context: c_int,
+        source: c_int,
+    );
+    pub(crate) fn SyncRepUpdateSyncStandbysDefined();
+    pub(crate) fn standard_ProcessUtility(
+        statement: Pointer,
+        query: *const c_char,
+        is_read_only_tree: bool,
+        context: c_int,
+        parameters: Pointer,
+        environment: Pointer,
+        receiver: Pointer,
+        completion: Pointer,
+    );
+
+    fn GetConfigOption(
+        name: *const c_char,
+        is_optional: bool,
+        checks_privilege: bool,
+    ) -> *const c_char;
+    fn errcode(code: c_int) -> c_int;
+    fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
+    fn errhint(format: *const c_char, ...) -> c_int;
+    fn errmsg_internal(format: *const c_char, ...) -> c_int;
+    fn errstart(level: c_int, domain: *const c_char) -> bool;
+}
+
+/// Returns the setting `name`, or an empty string if it is undefined.
+///
+/// # Safety
+/// The result is valid until the next call, or the next change of that setting.
+pub(crate) unsafe fn get_setting<'a>(name: &CStr) -> &'a CStr {
+    unsafe {
+        let value = GetConfigOption(name.as_ptr(), true, false);
+        if value.is_null() {
+            c""
+        } else {
+            CStr::from_ptr(value)
+        }
+    }
+}
+
+/// Like `ereport`.
+///
+/// # Safety
+/// [`ERROR`] leaves through `longjmp`, so no Rust caller may hold a value with a destructor.
+pub(crate) unsafe fn report_message(level: c_int, message: &CStr, hint: &CStr) {
+    unsafe {
+        if errstart(level, std::ptr::null()) {
+            if level >= ERROR {
+                errcode(ERRCODE_INVALID_STATE);
+            }
+            errmsg_internal(c"%s".as_ptr(), message.as_ptr());
+            errhint(c"%s".as_ptr(), hint.as_ptr());
+            errfinish(c"walbroker".as_ptr(), 0, std::ptr::null());
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! A module for PostgreSQL's `shared_preload_libraries`. **No commit succeeds before walbroker has it.**
+//!
+//! Each way around PostgreSQL's own wait for a synchronous standby is closed:
+//!
+//! | Cause | Effect with this module |
+//! |---|---|
+//! | `synchronous_standby_names`, also after a reload | It is fixed at `walbroker`. |
+//! | Another standby with that name | Its connection is refused. |
+//! | `synchronous_commit = local` or `off`, `max_wal_senders = 0` | The commit fails, and rolls back. |
+//! | A cancel request or a timeout | It is deferred until the commit has ended. |
+//! | `pg_terminate_backend`, a shutdown | Unchanged: the connection closes without a result. |
+//!
+//! Every `unsafe` function here must run on the main thread of a PostgreSQL process.
+
+mod cancellation;
+mod commits;
+mod ffi;
+
+use std::ffi::{CStr, c_char, c_int};
+use std::mem::offset_of;
+use std::ptr::{null, null_mut};
+
+use self::ffi::{ModuleMagic, SUPPORTED_VERSIONS, get_setting, report_message};
+
+/// The `application_name` of `walbroker postgres ingest`.
+const STANDBY_NAME: &CStr = c"walbroker";
+
+const VERSION: *const c_char = concat!(env!("CARGO_PKG_VERSION"), "\0").as_ptr().cast();
+
+/// Claims to be built for the running server. Any unsupported one gets another version, and refuses
+/// the library.
+#[unsafe(export_name = "Pg_magic_func")]
+unsafe extern "C" fn get_module_magic() -> *const ModuleMagic {
+    let text = unsafe { get_setting(c"server_version_num") }.to_string_lossy();
+    let version = (text.parse().unwrap_or(0) / 10_000)
+        .clamp(*SUPPORTED_VERSIONS.start(), *SUPPORTED_VERSIONS.end());
+    let byte_count = match version {
+        ..18 => offset_of!(ModuleMagic, module_name),
+        _ => size_of::<ModuleMagic>(),
+    };
+    let mut product = [0; 32];
+    product[..10].copy_from_slice(b"PostgreSQL");
+    Box::leak(Box::new(ModuleMagic {
+        byte_count: byte_count as c_int,
+        server_version: version * 100,
+        max_function_argument_count: 100,
+        max_index_key_count: 32,
+        name_bytes: 64,
+        is_float8_by_value: cfg!(target_pointer_width = "64").into(),
+        product,
+        module_name: c"walbroker".as_ptr(),
+        module_version: VERSION,
+    }))
+}
+
+#[unsafe(export_name = "_PG_init")]
+unsafe extern "C" fn initialize_module() {
+    unsafe {
+        if !ffi::process_shared_preload_libraries_in_progress {
+            report_message(
+                ffi::ERROR,
+                c"walbroker must be loaded at the server's start",
+                c"Add it to shared_preload_libraries, and restart the server.",
+            );
+        }
+        // No standby can connect in single-user mode, or to a server that pg_upgrade runs.
+        if !ffi::IsPostmasterEnvironment || ffi::IsBinaryUpgrade {
+            return;
+        }
+        let names = get_setting(c"synchronous_standby_names");
+        if !names.is_empty() && names != STANDBY_NAME {
+            report_message(
+                ffi::WARNING,
+                c"walbroker replaces the configured synchronous_standby_names with 'walbroker'",
+                c"Commits wait for no other standby. Remove the setting.",
+            );
+        }
+        override_setting(c"synchronous_standby_names", STANDBY_NAME);
+        // A standby that streams can get ahead of the quorum. `restore-wal` refuses the setting, but a
+        // reload could start the stream before its next call.
+        if get_setting(c"primary_conninfo").is_empty() {
+            override_setting(c"primary_conninfo", c"");
+        }
+        commits::install_hooks();
+        // `walbroker postgres` reads this setting, so it is defined last.
+        ffi::DefineCustomStringVariable(
+            c"walbroker.module_version".as_ptr(),
+            c"Shows the version of the walbroker module.".as_ptr(),
+            null(),
+            Box::leak(Box::new(null_mut())),
+            VERSION,
+            ffi::PGC_INTERNAL,
+            0,
+            null_mut(),
+            null_mut(),
+            null_mut(),
+        );
+        report_message(
+            ffi::LOG,
+            c"every commit waits for walbroker",
+            c"A primary commits only while `walbroker postgres ingest` runs.",
+        );
+    }
+}
+
+/// Sets `name` with a priority above that of every configuration file, until the server stops.
+unsafe fn override_setting(name: &CStr, value: &CStr) {
+    unsafe {
+        ffi::SetConfigOption(
+            name.as_ptr(),
+            value.as_ptr(),
+            ffi::PGC_POSTMASTER,
+            ffi::PGC_S_OVERRIDE,
+        );
+    }
+}

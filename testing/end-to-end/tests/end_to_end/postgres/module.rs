@@ -1,0 +1,413 @@
+//! With the module, no commit succeeds before a quorum has it.
+
+use std::io::{Seek, Write};
+use std::process::{Output, Stdio};
+use std::time::Duration;
+
+use tokio::process::Child;
+use walbroker_harness::postgres::{LocalPostgres, read_output};
+use walbroker_local_cluster::Signal;
+
+use super::fixture::*;
+use super::operations::*;
+use super::promotions::{count_rows, recover_rows};
+use crate::support::TIMEOUT;
+
+const INSERT: &str = "INSERT INTO transfers VALUES (0, 0, 0)";
+
+const WAITING_COMMITS: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+/// How long a wait must outlast a signal that would end it.
+const OBSERVATION_TIME: Duration = Duration::from_secs(1);
+
+/// Its second commit shows whether it has continued after a cancellation.
+const PROCEDURE: &str = "CREATE PROCEDURE insert_twice() LANGUAGE plpgsql AS $$ BEGIN
+    INSERT INTO transfers VALUES (0, 0, 0); COMMIT;
+    INSERT INTO transfers VALUES (0, 0, 0); COMMIT;
+END $$";
+
+/// Returns a fixture with [`PROCEDURE`], the prepared transactions `first` and `second`, and no `ingest`,
+/// and a backup of its primary.
+async fn start_without_ingest() -> (Fixture, LocalPostgres) {
+    let mut fixture = Fixture::start().await;
+    // Logging a statement checks for a pending cancellation after its commit.
+    let settings = "max_prepared_transactions = 4\nlog_min_duration_statement = 0";
+    restart_with_settings(&mut fixture.primary, settings).await;
+    let backup = fixture.create_backup("recovery.signal").await;
+    fixture.primary.run_query(PROCEDURE).await.unwrap();
+    for name in ["first", "second"] {
+        let sql = format!("BEGIN; {INSERT}; PREPARE TRANSACTION '{name}'");
+        fixture.primary.run_query(&sql).await.unwrap();
+    }
+    fixture.ingest.kill_process().unwrap();
+    (fixture, backup)
+}
+
+/// Starts a client that sends each of `statements` as its own query, and stops at the first error.
+fn spawn_client(server: &LocalPostgres, statements: &[&str]) -> Child {
+    let mut command = tokio::process::Command::from(server.build_command("psql"));
+    command.args(["--no-psqlrc", "--set=ON_ERROR_STOP=1"]);
+    command.args(statements.iter().flat_map(|sql| ["--command", sql]));
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command.kill_on_drop(true).spawn().unwrap()
+}
+
+async fn wait_for_output(client: Child) -> Output {
+    let output = tokio::time::timeout(TIMEOUT, client.wait_with_output());
+    output.await.unwrap().unwrap()
+}
+
+async fn expect_client_error(client: Child, expected_message: &str) -> Output {
+    let output = wait_for_output(client).await;
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains(expected_message),
+        "{output:?}"
+    );
+    output
+}
+
+/// Starts one client for each kind of commit, and waits until all of them wait. Two insert a visible row.
+async fn spawn_waiting_clients(server: &mut LocalPostgres) -> Vec<Child> {
+    let transactions: [&[&str]; _] = [
+        &[INSERT],
+        &["BEGIN", INSERT, "PREPARE TRANSACTION 'third'"],
+        &["COMMIT PREPARED 'first'"],
+        &["ROLLBACK PREPARED 'second'"],
+    ];
+    let clients = Vec::from(transactions.map(|statements| spawn_client(server, statements)));
+    wait_for_waiting_commits(server, clients.len()).await;
+    clients
+}
+
+async fn wait_for_waiting_commits(server: &mut LocalPostgres, commit_count: usize) {
+    let condition = format!("count(*) = {commit_count} {WAITING_COMMITS}");
+    server.wait_for_condition(&condition).await.unwrap();
+}
+
+/// Asserts that `commit_count` commits continue to wait, and that none is visible.
+async fn expect_waiting_commits(server: &LocalPostgres, commit_count: usize) {
+    tokio::time::sleep(OBSERVATION_TIME).await;
+    let sql = format!("SELECT count(*) {WAITING_COMMITS}");
+    assert_eq!(
+        server.run_query(&sql).await.unwrap(),
+        commit_count.to_string()
+    );
+    assert_eq!(count_rows(server).await, "0");
+}
+
+async fn signal_waiting_commits(server: &LocalPostgres, function: &str) {
+    let sql = format!("SELECT bool_and({function}(pid)) {WAITING_COMMITS}");
+    assert_eq!(server.run_query(&sql).await.unwrap(), "t");
+}
+
+/// Asserts that `clients` of [`spawn_waiting_clients`] wait until `ingest` runs, and are then durable.
+async fn expect_durable_commits(
+    mut fixture: Fixture,
+    mut backup: LocalPostgres,
+    clients: Vec<Child>,
+) {
+    expect_waiting_commits(&fixture.primary, clients.len()).await;
+    fixture.restart_ingest();
+    for client in clients {
+        let output = wait_for_output(client).await;
+        assert!(
+            output.status.success() && output.stderr.is_empty(),
+            "{output:?}"
+        );
+    }
+    fixture.destroy_primary().await;
+    complete_recovery(&mut backup).await;
+    assert_eq!(count_rows(&backup).await, "2");
+    let prepared = backup.run_query("SELECT gid FROM pg_prepared_xacts").await;
+    assert_eq!(prepared.unwrap(), "third");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn cancelled_commit_succeeds_only_once_a_quorum_has_it() {
+    let (mut fixture, backup) = start_without_ingest().await;
+    let clients = spawn_waiting_clients(&mut fixture.primary).await;
+    signal_waiting_commits(&fixture.primary, "pg_cancel_backend").await;
+    expect_durable_commits(fixture, backup, clients).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn cleared_standby_name_releases_no_waiting_commit() {
+    let (mut fixture, backup) = start_without_ingest().await;
+    let clients = spawn_waiting_clients(&mut fixture.primary).await;
+    reload_settings(&mut fixture.primary, "synchronous_standby_names = ''").await;
+    expect_durable_commits(fixture, backup, clients).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn no_other_standby_confirms_a_commit() {
+    let (mut fixture, backup) = start_without_ingest().await;
+    let primary = &mut fixture.primary;
+    restart_with_settings(primary, "synchronous_standby_names = '*'").await;
+    wait_for_log_message(primary, "replaces the configured synchronous_standby_names").await;
+    let build_receiver_command = |name: &str| {
+        primary
+            .create_directory(&primary.directory.join(name))
+            .unwrap();
+        let mut command = primary.build_command("pg_receivewal");
+        command.args(["--synchronous", "--no-loop", "--directory", name]);
+        command.env("PGAPPNAME", name);
+        command
+    };
+    let error = read_output(&mut build_receiver_command("WalBroker")).await;
+    assert!(error.unwrap_err().to_string().contains("is reserved"));
+    let mut command = tokio::process::Command::from(build_receiver_command("other"));
+    let _receiver = command
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let clients = spawn_waiting_clients(primary).await;
+    reload_settings(primary, "synchronous_standby_names = 'other'").await;
+    let condition = "flush_lsn >= pg_current_wal_flush_lsn() FROM pg_stat_replication";
+    primary.wait_for_condition(condition).await.unwrap();
+    expect_durable_commits(fixture, backup, clients).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn timeout_or_cancellation_stops_a_procedure_after_its_waiting_commit() {
+    let (mut fixture, backup) = start_without_ingest().await;
+    let cancelled = spawn_client(&fixture.primary, &["CALL insert_twice()"]);
+    wait_for_waiting_commits(&mut fixture.primary, 1).await;
+    signal_waiting_commits(&fixture.primary, "pg_cancel_backend").await;
+    let statements = ["SET statement_timeout = '3s'", "CALL insert_twice()"];
+    let timed_out = spawn_client(&fixture.primary, &statements);
+    let condition = format!("count(*) = 2 {WAITING_COMMITS} AND now() - query_start > '3s'");
+    fixture
+        .primary
+        .wait_for_condition(&condition)
+        .await
+        .unwrap();
+    expect_waiting_commits(&fixture.primary, 2).await;
+
+    fixture.restart_ingest();
+    expect_client_error(cancelled, "due to user request").await;
+    expect_client_error(timed_out, "due to statement timeout").await;
+    assert_eq!(count_rows(&fixture.primary).await, "2");
+    assert_eq!(recover_rows(backup, "").await, "2");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn terminated_commit_has_no_result_and_blocks_no_shutdown() {
+    let (mut fixture, _backup) = start_without_ingest().await;
+    let primary = &mut fixture.primary;
+    let mut clients = spawn_waiting_clients(primary).await;
+    signal_waiting_commits(primary, "pg_terminate_backend").await;
+    wait_for_waiting_commits(primary, 0).await;
+    clients.push(spawn_client(primary, &["CALL insert_twice()"]));
+    wait_for_waiting_commits(primary, 1).await;
+    primary.stop_server(Signal::INT).await.unwrap();
+    for client in clients {
+        let output = expect_client_error(client, "connection to server was lost").await;
+        // Only the statements before PREPARE TRANSACTION have a result.
+        let results = String::from_utf8(output.stdout).unwrap();
+        assert!(
+            ["", "BEGIN\nINSERT 0 1\n"].contains(&&*results),
+            "{results}"
+        );
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn asynchronous_commit_fails_at_every_level() {
+    let (mut fixture, _backup) = start_without_ingest().await;
+    let expect_refusal = async |server: &LocalPostgres, statements: &[&str]| {
+        expect_client_error(spawn_client(server, statements), "cannot commit").await;
+    };
+    let primary = &mut fixture.primary;
+    let (local, off) = (
+        "SET synchronous_commit = local",
+        "SET synchronous_commit = off",
+    );
+    let transactions: [&[&str]; _] = [
+        &[local, INSERT],
+        &[off, INSERT],
+        &[
+            "BEGIN",
+            INSERT,
+            "SET LOCAL synchronous_commit = off",
+            "COMMIT",
+        ],
+        &[off, "CALL insert_twice()"],
+        &[off, "BEGIN", INSERT, "PREPARE TRANSACTION 'third'"],
+        &[local, "COMMIT PREPARED 'first'"],
+        &[local, "ROLLBACK PREPARED 'second'"],
+    ];
+    for statements in transactions {
+        expect_refusal(primary, statements).await;
+    }
+    reload_settings(primary, "synchronous_commit = local").await;
+    expect_refusal(primary, &[INSERT]).await;
+    restart_with_settings(primary, "synchronous_commit = on\nmax_wal_senders = 0").await;
+    expect_refusal(primary, &[INSERT]).await;
+    restart_with_settings(primary, "max_wal_senders = 10").await;
+
+    fixture.restart_ingest();
+    let primary = &fixture.primary;
+    for target in ["ROLE", "DATABASE"] {
+        let sql = format!("ALTER {target} postgres {off}");
+        primary.run_query(&sql).await.unwrap();
+        expect_refusal(primary, &[INSERT]).await;
+        let sql = format!("SET synchronous_commit = on; ALTER {target} postgres RESET ALL");
+        primary.run_query(&sql).await.unwrap();
+    }
+    assert_eq!(count_rows(primary).await, "0");
+    let sql = "SELECT count(*) FROM pg_prepared_xacts";
+    assert_eq!(primary.run_query(sql).await.unwrap(), "2");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn statement_is_cancellable_after_any_end_of_a_commit() {
+    let fixture = Fixture::start().await;
+    let transactions: [&[&str]; _] = [
+        &[INSERT],
+        &["COMMIT PREPARED 'absent'"],
+        &["BEGIN", INSERT, "PREPARE TRANSACTION 'disabled'"],
+        &[
+            "BEGIN",
+            "SAVEPOINT s",
+            "COMMIT PREPARED 'absent'",
+            "ROLLBACK TO s",
+        ],
+    ];
+    for statements in transactions {
+        let sleep = "SET statement_timeout = '100ms'; SELECT pg_sleep(600)";
+        let statements = [&[r"\set ON_ERROR_STOP off"], statements, &[sleep]].concat();
+        let client = spawn_client(&fixture.primary, &statements);
+        expect_client_error(client, "due to statement timeout").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn reads_and_maintenance_need_no_ingest() {
+    let mut fixture = Fixture::start().await;
+    // The temporary table is removed at the end of the session, under that session's last setting.
+    let statements = [
+        "CREATE TEMPORARY TABLE scratch ()",
+        "SET synchronous_commit = off",
+    ];
+    let output = wait_for_output(spawn_client(&fixture.primary, &statements)).await;
+    assert!(output.status.success(), "{output:?}");
+    let condition = "count(*) = 0 FROM pg_class WHERE relname = 'scratch'";
+    fixture.primary.wait_for_condition(condition).await.unwrap();
+    fixture.insert_rows(1000).await;
+    fixture.ingest.kill_process().unwrap();
+
+    let primary = &mut fixture.primary;
+    reload_settings(primary, "autovacuum_naptime = 1\nsynchronous_commit = off").await;
+    let condition = "count(*) > 0 FROM pg_stats WHERE tablename = 'transfers'";
+    primary.wait_for_condition(condition).await.unwrap();
+    assert_eq!(count_rows(primary).await, "1000");
+    for sql in ["CHECKPOINT", "BEGIN; DELETE FROM transfers; ROLLBACK"] {
+        primary.run_query(sql).await.unwrap();
+    }
+
+    primary.stop_server(Signal::INT).await.unwrap();
+    let mut input = tempfile::tempfile().unwrap();
+    writeln!(input, "{INSERT}").unwrap();
+    input.rewind().unwrap();
+    let mut command = primary.build_command("postgres");
+    read_output(command.args(["--single", "postgres"]).stdin(input))
+        .await
+        .unwrap();
+    primary.start_server().await.unwrap();
+    assert_eq!(count_rows(primary).await, "1001");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn promoted_standby_and_fenced_primary_commit_only_through_ingest() {
+    let mut fixture = Fixture::start().await;
+    let settings = "synchronous_standby_names = ''";
+    let mut standby = fixture.start_standby("standby", settings).await;
+    let timeline = fixture.run_failover(&standby).await;
+    reload_settings(&mut fixture.primary, settings).await;
+    let _fenced_client = spawn_client(&fixture.primary, &[INSERT]);
+    let client = spawn_client(&standby, &[INSERT]);
+    for server in [&mut fixture.primary, &mut standby] {
+        wait_for_waiting_commits(server, 1).await;
+        signal_waiting_commits(server, "pg_cancel_backend").await;
+        expect_waiting_commits(server, 1).await;
+    }
+    fixture.attach_primary(standby, &timeline).await;
+    assert!(wait_for_output(client).await.status.success());
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn subscription_applies_changes_only_with_synchronous_commits() {
+    let mut fixture = Fixture::start().await;
+    let mut publisher = create_primary(&mut fixture.cluster, "publisher").await;
+    publisher.append_settings("wal_level = logical").unwrap();
+    publisher.start_server().await.unwrap();
+    let sql = "CREATE TABLE transfers (client int, number int, delta int); CREATE PUBLICATION rows FOR ALL TABLES";
+    publisher.run_query(sql).await.unwrap();
+    let subscriber = &mut fixture.primary;
+    let sql = format!(
+        "CREATE SUBSCRIPTION rows CONNECTION 'host=127.0.0.1 port={}' PUBLICATION rows WITH (copy_data = false)",
+        publisher.port
+    );
+    subscriber.run_query(&sql).await.unwrap();
+    publisher.run_query(INSERT).await.unwrap();
+    // By default, it would let the publisher discard a change that a failover can lose.
+    wait_for_log_message(subscriber, "cannot commit").await;
+    assert_eq!(count_rows(subscriber).await, "0");
+    let sql = "ALTER SUBSCRIPTION rows SET (synchronous_commit = on)";
+    subscriber.run_query(sql).await.unwrap();
+    wait_for_rows(subscriber, 1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn commits_that_succeed_under_cancellations_survive_a_failover() {
+    let mut fixture = Fixture::start().await;
+    let standby = fixture.start_standby("standby", "").await;
+    let script =
+        "\\set number :number + 1\nINSERT INTO transfers VALUES (:client_id, :number, 0);\n";
+    let primary = &fixture.primary;
+    primary.write_file("script.sql", script.as_bytes()).unwrap();
+    let mut command = tokio::process::Command::from(primary.build_command("pgbench"));
+    command.args(["--file=script.sql", "--define=number=0", "--client=8"]);
+    command.args(["--time=3600", "--log", "--no-vacuum"]);
+    command.stdout(Stdio::null()).stderr(Stdio::piped());
+    let pgbench = command.kill_on_drop(true).spawn();
+    fixture.wait_for_transactions().await;
+
+    // Each client's last commit waits, because the quorum is lost and the timeline is then sealed.
+    fixture.kill_nodes(&[1, 2].map(get_log_node));
+    wait_for_waiting_commits(&mut fixture.primary, 8).await;
+    fixture.ingest.kill_process().unwrap();
+    for _ in 0..10 {
+        let sql = format!("SELECT pg_cancel_backend(pid) {WAITING_COMMITS}");
+        fixture.primary.run_query(&sql).await.unwrap();
+    }
+    fixture.cluster.start_nodes().await.unwrap();
+    fixture.run_failover(&standby).await;
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    expect_client_error(pgbench.unwrap(), "aborted").await;
+    fixture
+        .expect_acknowledged_transactions(&standby, 2000)
+        .await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn module_cannot_be_loaded_into_one_session() {
+    let mut fixture = Fixture::start_without_module().await;
+    let path = fixture.primary.load_module().unwrap();
+    let client = spawn_client(&fixture.primary, &[&format!("LOAD '{}'", path.display())]);
+    expect_client_error(client, "shared_preload_libraries").await;
+}
