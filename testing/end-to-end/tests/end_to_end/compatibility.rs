@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use walbroker_catalog::{CatalogScope, ConsumerSpec, NodeRegistration, TimelineRequest};
 use walbroker_client::{Client, PageReader, TimelineWriter};
 use walbroker_core::progress::Progress;
-use walbroker_core::{CatalogVersion, Lsn, NodeId, TimelineId};
+use walbroker_core::{CatalogVersion, FormatLevel, Lsn, NodeId, TimelineId};
 use walbroker_local_cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_page_core::{PAGE_SIZE, Record};
 use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError, StoreSettings};
@@ -69,7 +69,7 @@ async fn wait_for_replicas(
 }
 
 #[tokio::test]
-async fn data_of_every_release_is_readable() {
+async fn data_of_every_release_is_readable_before_and_after_the_format_upgrade() {
     let archives = list_files(FIXTURE_DIRECTORY.into());
     assert!(!archives.is_empty());
     for archive in archives {
@@ -92,6 +92,20 @@ async fn data_of_every_release_is_readable() {
             list_files(directory.join("store/tails")).is_empty()
         })
         .await;
+
+        // Only the first timeline's replicas rewrite their metadata before the restart.
+        let result = cluster.run_json_command(&["cluster", "upgrade"]).await;
+        assert_eq!(result["format_level"], FormatLevel::LATEST.0);
+        let first_spec = catalog.iter_timelines().next().unwrap();
+        verify_timeline(&client, &directory, first_spec.id).await;
+        for node in cluster.iter_nodes_mut() {
+            node.kill_process().unwrap();
+        }
+        cluster.start_nodes().await.unwrap();
+        let client = cluster.connect_client().await;
+        for spec in catalog.iter_timelines() {
+            verify_timeline(&client, &directory, spec.id).await;
+        }
     }
 }
 
@@ -162,6 +176,7 @@ async fn register_addresses(cluster: &TestCluster) {
     }
 }
 
+/// Compares the log and the pages with `expected/`, and then extends both copies of the log.
 async fn verify_timeline(client: &Client, directory: &Path, timeline: TimelineId) {
     let read_expected =
         |extension| fs::read(directory.join(format!("expected/{timeline}.{extension}"))).unwrap();
@@ -204,6 +219,7 @@ async fn verify_timeline(client: &Client, directory: &Path, timeline: TimelineId
         data.await.unwrap() == log,
         "the segments of timeline {timeline} differ"
     );
+    fs::write(directory.join(format!("expected/{timeline}.log")), log).unwrap();
 }
 
 struct TimelineModel {

@@ -34,8 +34,27 @@ pub struct Manifest {
 struct ManifestFile {
     #[serde(flatten)]
     manifest: Manifest,
-    /// Present if `scenario_text` is reduced for the writer processes of another release.
+    /// Present if `scenario_text` is reduced for the writer processes of another release. Those of
+    /// 0.5.0 would parse it under its earlier name.
+    #[serde(rename = "checker_scenario_text", alias = "full_scenario_text")]
     full_scenario_text: Option<String>,
+}
+
+impl ManifestFile {
+    fn read_file(evidence_directory: &Path) -> Result<Self> {
+        let path = evidence_directory.join(MANIFEST_FILE);
+        let text =
+            std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let file: Self =
+            serde_json::from_slice(&text).with_context(|| format!("invalid {}", path.display()))?;
+        ensure!(
+            file.manifest.version == Manifest::VERSION,
+            "{} has the unsupported version {}",
+            path.display(),
+            file.manifest.version
+        );
+        Ok(file)
+    }
 }
 
 impl Manifest {
@@ -44,21 +63,17 @@ impl Manifest {
 
     /// Reads the manifest of `evidence_directory`.
     pub fn read_file(evidence_directory: &Path) -> Result<Self> {
-        let path = evidence_directory.join(MANIFEST_FILE);
-        let text =
-            std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let ManifestFile {
             mut manifest,
             full_scenario_text,
-        } = serde_json::from_slice(&text).with_context(|| format!("invalid {}", path.display()))?;
-        ensure!(
-            manifest.version == Self::VERSION,
-            "{} has the unsupported version {}",
-            path.display(),
-            manifest.version
-        );
+        } = ManifestFile::read_file(evidence_directory)?;
         manifest.scenario_text = full_scenario_text.unwrap_or(manifest.scenario_text);
         Ok(manifest)
+    }
+
+    /// Like [`Self::read_file`], but the scenario may have only the load, which every release parses.
+    pub fn read_writer_file(evidence_directory: &Path) -> Result<Self> {
+        Ok(ManifestFile::read_file(evidence_directory)?.manifest)
     }
 
     /// Writes the manifest into `evidence_directory`.

@@ -100,7 +100,7 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
         process_number,
         client,
     } = settings;
-    let manifest = Manifest::read_file(&evidence_directory)?;
+    let manifest = Manifest::read_writer_file(&evidence_directory)?;
     let plan = manifest.build_plan()?;
     let client = Client::connect(&client).await?;
     let history = HistoryWriter::create(

@@ -1,6 +1,7 @@
 //! Runs a scenario's fleet changes with the commands that an operator would use.
 
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use walbroker_catalog::{Catalog, NodeState};
@@ -11,6 +12,9 @@ use super::injector::Injector;
 use crate::load::sleep_until;
 use crate::polling::poll_until;
 use crate::scenario::{ChangeKind, FleetChange, ProcessId};
+
+const LOG_FILE_NAME: &str = "fleet-changes.log";
+const UPGRADE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Coordinator {
     /// A removed node refuses to start, which is no violation.
@@ -55,6 +59,7 @@ impl Injector<'_> {
             ChangeKind::Drain => &["node", "drain"],
             ChangeKind::Remove => &["node", "remove"],
             ChangeKind::Rebalance => &["rebalance"],
+            ChangeKind::Upgrade => return self.upgrade_formats().await,
             ChangeKind::AwaitReplacement => return self.await_replacement(&processes).await,
             ChangeKind::Add => {
                 for &process in &processes {
@@ -98,6 +103,21 @@ impl Injector<'_> {
         ))
     }
 
+    async fn upgrade_formats(&self) -> Result<String> {
+        let arguments = ["cluster", "upgrade"].map(String::from);
+        let log_path = self.fleet.directory.join(LOG_FILE_NAME);
+        let mut refusal_count = 0;
+        loop {
+            let mut child =
+                ChildProcess::spawn_walbroker(self.build_command(&arguments), &log_path)?;
+            if child.wait_for_exit().await?.success() {
+                return Ok(format!("refused {refusal_count} times"));
+            }
+            refusal_count += 1;
+            tokio::time::sleep(UPGRADE_RETRY_DELAY).await;
+        }
+    }
+
     async fn await_replacement(&self, processes: &[ProcessId]) -> Result<String> {
         let client = self.coordinator.client.get_catalog_client();
         let count_replicas = || -> usize {
@@ -114,7 +134,7 @@ impl Injector<'_> {
     /// Runs the command until it succeeds, and returns how often it was killed.
     async fn run_command(&self, arguments: &[String], max_kill_count: u32) -> Result<u32> {
         let client = self.coordinator.client.get_catalog_client();
-        let log_path = self.fleet.directory.join("fleet-changes.log");
+        let log_path = self.fleet.directory.join(LOG_FILE_NAME);
         let mut kill_count = 0;
         loop {
             let before = client.refresh_catalog().await?;

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::NodeId;
+use walbroker_core::progress::NodeRole;
 use walbroker_service::EventLog;
 
 use super::RunSettings;
@@ -179,6 +180,15 @@ impl Coordinator {
         }
         .write_file(&self.evidence_directory)?;
         self.report_progress("opening and prefilling the timelines");
+        let catalog = self.client.get_catalog_client().get_catalog();
+        for &index in &scenario.fleet.writers_without_store {
+            let nodes = catalog.iter_active_nodes(NodeRole::LogNode);
+            let addresses = nodes.map(|spec| spec.address.clone()).collect();
+            self.writers
+                .borrow_mut()
+                .node_addresses
+                .insert(index, addresses);
+        }
         for index in 0..scenario.load.writers {
             self.writers.borrow_mut().start_writer(index)?;
         }

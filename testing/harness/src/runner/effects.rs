@@ -224,17 +224,20 @@ impl Injector<'_> {
     }
 
     fn start_processes(&self, processes: &[ProcessId]) -> Result<()> {
+        let fleet = &self.coordinator.plan.scenario.fleet;
+        let binary = self.fleet.cluster.borrow().get_settings().binary.clone();
         self.apply_action(processes, &|process| match process.role {
-            Role::Writer => self
-                .coordinator
-                .writers
-                .borrow_mut()
-                .start_writer(process.index)
-                .map(drop),
-            _ => {
-                let fleet = &self.coordinator.plan.scenario.fleet;
+            Role::Writer => {
+                let mut writers = self.coordinator.writers.borrow_mut();
                 if fleet.upgrade_on_restart {
-                    let binary = self.fleet.cluster.borrow().get_settings().binary.clone();
+                    writers
+                        .upgraded_binaries
+                        .insert(process.index, binary.clone());
+                }
+                writers.start_writer(process.index).map(drop)
+            }
+            _ => {
+                if fleet.upgrade_on_restart {
                     self.fleet.get_node_mut(process).launcher = build_launcher(fleet, &binary);
                 }
                 self.fleet.get_node_mut(process).start_process()

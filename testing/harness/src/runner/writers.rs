@@ -16,6 +16,10 @@ pub(super) struct Writers {
     pub(super) processes: BTreeMap<u32, ChildProcess>,
     /// Further environment variables of the next process of each index.
     pub(super) environments: BTreeMap<u32, Vec<(OsString, OsString)>>,
+    /// Replaces `binary` for the indexes that have been upgraded.
+    pub(super) upgraded_binaries: BTreeMap<u32, PathBuf>,
+    /// The `--nodes` of each index that does not use the store.
+    pub(super) node_addresses: BTreeMap<u32, Vec<String>>,
     binary: PathBuf,
     evidence_directory: PathBuf,
     client: ClientSettings,
@@ -27,6 +31,8 @@ impl Writers {
         Self {
             processes: BTreeMap::new(),
             environments: BTreeMap::new(),
+            upgraded_binaries: BTreeMap::new(),
+            node_addresses: BTreeMap::new(),
             binary: binary.to_owned(),
             evidence_directory: evidence_directory.to_owned(),
             client,
@@ -40,7 +46,7 @@ impl Writers {
         let mut command = Command::new(wrapper);
         command
             .arg(adjustment)
-            .arg(&self.binary)
+            .arg(self.upgraded_binaries.get(&index).unwrap_or(&self.binary))
             .args(["scenario", "writer", "--evidence-directory"])
             .arg(&self.evidence_directory);
         command.args([
@@ -62,6 +68,9 @@ impl Writers {
                 .iter()
                 .map(|endpoint| format!("--store-endpoint={endpoint}")),
         );
+        if let Some(addresses) = self.node_addresses.get(&index) {
+            command.arg(format!("--nodes={}", addresses.join(",")));
+        }
         if let Some(directory) = &transport.tls_directory {
             command.arg("--tls-directory").arg(directory);
         }

@@ -39,6 +39,8 @@ pub enum ChangeKind {
     Remove,
     /// Runs `walbroker rebalance`, which has no targets.
     Rebalance,
+    /// Repeats `walbroker cluster upgrade`, which has no targets, until every node supports it.
+    Upgrade,
     /// Runs no command, and waits until the fleet has replaced the replicas of the dead targets.
     AwaitReplacement,
 }
@@ -59,8 +61,9 @@ impl Scenario {
             change.at
         );
         ensure!(
-            change.targets.is_empty() == (change.kind == ChangeKind::Rebalance),
-            "rebalance takes no targets, and every other kind needs them"
+            change.targets.is_empty()
+                == matches!(change.kind, ChangeKind::Rebalance | ChangeKind::Upgrade),
+            "rebalance and upgrade take no targets, and every other kind needs them"
         );
         for &target in &change.targets {
             let role = self

@@ -85,10 +85,12 @@ pub struct Fleet {
     pub store_latency: StoreLatency,
     /// The executable of the nodes, if it is not that of the run.
     pub node_binary: Option<PathBuf>,
-    /// Whether a node that a fault has stopped starts with the run's executable instead.
+    /// Whether a node or writer that a fault has stopped starts with the run's executable instead.
     pub upgrade_on_restart: bool,
     /// The executable of the writer processes, if it is not that of the run.
     pub writer_binary: Option<PathBuf>,
+    /// The indexes of the writer processes that use `--nodes` instead of `--store`.
+    pub writers_without_store: Vec<u32>,
     /// The CPUs to which `taskset` confines the nodes, so that the writers can overload them.
     pub node_cpus: Option<String>,
     /// Further keys of the log nodes' configuration file.
@@ -116,6 +118,7 @@ impl Default for Fleet {
             node_binary: None,
             upgrade_on_restart: false,
             writer_binary: None,
+            writers_without_store: Vec::new(),
             node_cpus: None,
             log_node_settings: toml::Table::new(),
             page_server_settings: toml::Table::new(),

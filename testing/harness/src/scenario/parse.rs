@@ -182,6 +182,13 @@ impl Scenario {
             "fleet.upgrade_on_restart needs fleet.node_binary"
         );
         ensure!(
+            fleet
+                .writers_without_store
+                .iter()
+                .all(|&index| index < self.load.writers),
+            "fleet.writers_without_store needs indexes below load.writers"
+        );
+        ensure!(
             fleet.writer_binary.is_none() || self.probed_timelines == 0,
             "fleet.writer_binary excludes probed_timelines: set it to 0"
         );
