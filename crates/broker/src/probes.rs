@@ -28,8 +28,7 @@ impl HealthService {
             let is_silent = board.iter_current_reports(now).next().is_none();
             board.get_roster().filter(|_| is_silent).cloned()
         });
-        // A whole fleet of 0.4.0 that waits in its start answers too, and must stay critical.
-        let nodes = find_answering_nodes(&self.transport, &roster.unwrap_or_default(), false).await;
+        let nodes = find_answering_nodes(&self.transport, &roster.unwrap_or_default()).await;
         self.access_board(cluster, |board| board.set_answering_nodes(nodes));
     }
 }

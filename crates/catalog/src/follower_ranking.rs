@@ -1,4 +1,4 @@
-//! Chooses the page server that should follow each shard. Readers of version 0.3.0 compute the same one.
+//! Chooses the page server that should follow each shard. Every release must compute the same one.
 //!
 //! Each shard ranks the page servers by their distance in id order from its first owner, because
 //! adjacent ids stream from almost the same log nodes. The follower is the first one outside the

@@ -53,7 +53,7 @@ pub(crate) async fn query_fleet_health(
         return Ok(health);
     }
     // A broker that hears no node cannot tell whether they are down, or it is cut off.
-    roster.answering_nodes = find_answering_nodes(client.get_transport(), &roster, true).await;
+    roster.answering_nodes = find_answering_nodes(client.get_transport(), &roster).await;
     match roster.answering_nodes.is_empty() {
         true => Ok(health),
         false => query_with_roster(client, brokers, &roster).await,

@@ -1,14 +1,12 @@
 //! Has the log nodes look in their stores for the segments that their replicas have trimmed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::error::Error;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
-use tonic::Code;
 use tonic::transport::Channel;
 use walbroker_catalog::{Catalog, NodeState, TimelineSpec};
 use walbroker_core::progress::NodeRole;
@@ -30,23 +28,14 @@ const SUBSTITUTE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct MissingSegments {
     /// The timelines of which a store lacks a trimmed segment.
     pub(crate) incomplete_timelines: BTreeSet<TimelineId>,
-    /// The timelines that no node has checked, unless `unsupported_count` covers them.
+    /// The timelines that no node has checked.
     pub(crate) unchecked_timelines: BTreeSet<TimelineId>,
-    /// The number of timelines that were not checked because the answering nodes all run version 0.4.0.
-    pub(crate) unsupported_count: usize,
 }
 
 enum CheckOutcome {
     Complete,
     Incomplete,
     Failed,
-    Unsupported,
-}
-
-enum Substitute {
-    Found(NodeHealthClient<Channel>),
-    Failed,
-    Unsupported,
 }
 
 /// Checks `specs`, until no check has succeeded for `stall_timeout`. Each costs one listing per 1,000
@@ -88,7 +77,6 @@ pub(crate) async fn find_missing_segments(
             CheckOutcome::Complete => {}
             CheckOutcome::Incomplete => _ = result.incomplete_timelines.insert(timeline),
             CheckOutcome::Failed => continue,
-            CheckOutcome::Unsupported => result.unsupported_count += 1,
         }
         result.unchecked_timelines.remove(&timeline);
         advance_time = Instant::now();
@@ -96,36 +84,27 @@ pub(crate) async fn find_missing_segments(
     result
 }
 
-/// Returns the first node that answers `request`, or whether one that implements the call has failed.
-/// Any node can answer, because it only lists the store.
+/// Returns the first node that answers `request`. Any node can, because it only lists the store.
 async fn find_substitute(
     channels: &BTreeMap<NodeId, Channel>,
     request: &FindMissingSegmentRequest,
-) -> Substitute {
+) -> Option<NodeHealthClient<Channel>> {
     let mut calls = FuturesUnordered::from_iter(channels.values().map(async |channel| {
         let mut node = NodeHealthClient::new(channel.clone());
         let call = node.find_missing_segment(request.clone());
         (timeout(SUBSTITUTE_TIMEOUT, call).await, node)
     }));
-    let mut substitute = Substitute::Unsupported;
     while let Some((result, node)) = calls.next().await {
-        match result {
-            Ok(Ok(_)) => return Substitute::Found(node),
-            // Only a transport error, as from a dead node, has a source.
-            Ok(Err(status))
-                if status.code() != Code::Unimplemented && status.source().is_none() =>
-            {
-                substitute = Substitute::Failed;
-            }
-            _ => {}
+        if let Ok(Ok(_)) = result {
+            return Some(node);
         }
     }
-    substitute
+    None
 }
 
 async fn check_timeline(
     channels: &BTreeMap<NodeId, Channel>,
-    substitute: &OnceCell<Substitute>,
+    substitute: &OnceCell<Option<NodeHealthClient<Channel>>>,
     spec: TimelineSpec,
     states: ReplicaStates,
 ) -> CheckOutcome {
@@ -141,7 +120,7 @@ async fn check_timeline(
         start_index: spec.segment_size.get_index(spec.start_lsn).0,
         end_index: spec.segment_size.get_index(trimmed_lsn).0,
     };
-    let (mut has_failed, mut has_substitute) = (members.is_empty(), false);
+    let mut has_substitute = false;
     while let Some(member) = members.last_mut() {
         if request.start_index >= request.end_index {
             return CheckOutcome::Complete;
@@ -149,23 +128,12 @@ async fn check_timeline(
         match timeout(CALL_TIMEOUT, member.find_missing_segment(request.clone())).await {
             Ok(Ok(response)) if response.get_ref().is_missing => return CheckOutcome::Incomplete,
             Ok(Ok(response)) => request.start_index = response.get_ref().next_index,
-            Ok(Err(status)) if status.code() == Code::Unimplemented => _ = members.pop(),
-            _ => {
-                has_failed = true;
-                members.pop();
-            }
+            _ => _ = members.pop(),
         }
         if members.is_empty() && !std::mem::replace(&mut has_substitute, true) {
             let search = substitute.get_or_init(|| find_substitute(channels, &request));
-            match search.await {
-                Substitute::Found(node) => members.push(node.clone()),
-                Substitute::Failed => has_failed = true,
-                Substitute::Unsupported => {}
-            }
+            members.extend(search.await.clone());
         }
     }
-    match has_failed {
-        true => CheckOutcome::Failed,
-        false => CheckOutcome::Unsupported,
-    }
+    CheckOutcome::Failed
 }

@@ -128,7 +128,7 @@ impl SegmentHandover<'_> {
         let connection = timeout(PROBE_TIMEOUT, TcpStream::connect(&node.address));
         let is_awaited = !self.is_disk_lost && matches!(connection.await, Ok(Ok(_)));
         let scan = (first_scan.get_or_init(|| self.scan_timelines(|_| true))).await;
-        if scan.unsupported_count + scan.unchecked_timelines.len() > 0 {
+        if !scan.unchecked_timelines.is_empty() {
             tracing::error!(
                 "log node {} does not answer, and its peers have not checked every segment. Keep its disk until `walbroker store verify` passes",
                 node.id

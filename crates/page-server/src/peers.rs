@@ -302,26 +302,10 @@ async fn probe_peer(
         }
     }
     let manifests = (response.shards.into_iter().map(ShardId)).zip(response.manifest_numbers);
-    let (generation, lags) = match response.generation {
-        Some(generation) => {
-            let lags = response.shard_lags.into_iter();
-            (
-                Generation(generation),
-                lags.map(|(shard, lag)| (ShardId(shard), lag)).collect(),
-            )
-        }
-        // A server of version 0.3.0 reports no lag, so it counts as caught up unless it shuts down.
-        None => {
-            let shards = catalog.iter_shards().filter(|_| response.accepts_shards);
-            (
-                catalog.get_node(node)?.generation,
-                shards.map(|shard| (shard.id, 0)).collect(),
-            )
-        }
-    };
+    let lags = response.shard_lags.into_iter();
     let reply = ProbeReply {
-        generation,
-        lags,
+        generation: Generation(response.generation?),
+        lags: lags.map(|(shard, lag)| (ShardId(shard), lag)).collect(),
         accepts_shards: response.accepts_shards,
         has_store_failure: response.has_store_failure,
         exit_timeout: (response.exit_timeout_ms).map(|millis| Duration::from_millis(millis.into())),

@@ -134,7 +134,6 @@ fn refused_proposal_has_no_effect_after_its_obstacle_is_gone() {
     assert_eq!(decisions, [Decision::Conflict]);
 }
 
-/// A committer of version 0.3.0 does not record a refusal.
 #[test]
 fn deletion_of_a_predecessor_conflicts_with_that_of_its_successor() {
     let (mut catalog, mut history) = (build_catalog(3, 3, 1, 0), Vec::new());

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, Stream, StreamExt, stream};
-use tokio::sync::{mpsc, oneshot};
+use futures::{Stream, StreamExt, stream};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tonic::{Status, Streaming};
 use walbroker_catalog::chain::{ChainStatus, LinkMessage, LinkPeer, StoredBatch};
@@ -27,8 +27,6 @@ pub struct ChainLink {
     follower: Arc<CatalogFollower>,
     store: String,
     messages: mpsc::Sender<LinkMessage>,
-    /// Whether the peer has version 0.3.0, which pushes unverified batches and names no batch id.
-    is_peer_pushing: oneshot::Sender<bool>,
 }
 
 impl ChainLink {
@@ -50,16 +48,13 @@ impl ChainLink {
             ..encode_status(&status)
         };
         let (messages, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
-        let (is_peer_pushing, introduction) = oneshot::channel();
-        let updates =
-            introduction.map(|result| encode_messages(receiver, status, result == Ok(true)));
+        let updates = encode_messages(receiver, status);
         let link = Self {
             follower,
             store,
             messages,
-            is_peer_pushing,
         };
-        (link, stream::iter([hello]).chain(updates.flatten_stream()))
+        (link, stream::iter([hello]).chain(updates))
     }
 
     /// Handles the `updates` that follow `hello`. `may_be_node` is false for an administrator.
@@ -69,10 +64,8 @@ impl ChainLink {
         updates: Streaming<ChainUpdate>,
         may_be_node: bool,
     ) -> Result<Infallible, Status> {
-        let is_pushing = hello.batch_id.is_empty();
-        _ = self.is_peer_pushing.send(is_pushing);
         let peer = LinkPeer {
-            is_node: may_be_node && (hello.node.is_some() || is_pushing),
+            is_node: may_be_node && hello.node.is_some(),
             node: hello.node.map(NodeId),
             has_same_store_name: hello.store == self.store,
         };
@@ -94,35 +87,29 @@ pub async fn receive_update(updates: &mut Streaming<ChainUpdate>) -> Result<Chai
 fn encode_messages(
     receiver: mpsc::Receiver<LinkMessage>,
     status: ChainStatus,
-    is_peer_pushing: bool,
 ) -> impl Stream<Item = ChainUpdate> {
     let encode_next = move |(mut receiver, mut status): (mpsc::Receiver<_>, ChainStatus)| async move {
         let result = timeout(HEARTBEAT_INTERVAL, receiver.recv()).await;
-        let mut updates = vec![ChainUpdate::default()];
-        match result.unwrap_or_else(|_| Some(LinkMessage::Status(status.clone())))? {
-            LinkMessage::Request(versions) => {
-                (updates[0].request_start, updates[0].request_end) = (versions.start, versions.end)
-            }
-            LinkMessage::Batch(StoredBatch { batch, encoded }) => {
-                (updates[0].version, updates[0].verified_version) =
-                    (batch.version.0, batch.version.0);
-                updates[0].batch = encoded;
-            }
+        let update = match result.unwrap_or_else(|_| Some(LinkMessage::Status(status.clone())))? {
+            LinkMessage::Request(versions) => ChainUpdate {
+                request_start: versions.start,
+                request_end: versions.end,
+                ..ChainUpdate::default()
+            },
+            LinkMessage::Batch(StoredBatch { batch, encoded }) => ChainUpdate {
+                version: batch.version.0,
+                verified_version: batch.version.0,
+                batch: encoded,
+                ..ChainUpdate::default()
+            },
             LinkMessage::Status(latest) => {
-                (updates[0], status) = (encode_status(&latest), latest);
-                // Such a peer shows which batch it has only by sending it to a process that lacks it.
-                if is_peer_pushing && status.verified_version < status.version {
-                    let version = status.version.0 - 1;
-                    updates.push(ChainUpdate {
-                        version,
-                        ..encode_status(&status)
-                    });
-                }
+                status = latest;
+                encode_status(&status)
             }
-        }
-        Some((stream::iter(updates), (receiver, status)))
+        };
+        Some((update, (receiver, status)))
     };
-    stream::unfold((receiver, status), encode_next).flatten()
+    stream::unfold((receiver, status), encode_next)
 }
 
 fn encode_status(status: &ChainStatus) -> ChainUpdate {
@@ -144,39 +131,23 @@ async fn decode_update(update: ChainUpdate) -> Result<LinkMessage, Status> {
             update.request_start..update.request_end,
         ));
     }
-    let mut batch_id = update.batch_id.parse().ok();
     if !update.batch.is_empty() {
         let (batch, encoded) = (decode_node_batch(update.batch.clone()).await?, update.batch);
-        if batch.version.0 <= update.verified_version {
-            let batch = Arc::new(batch);
-            return Ok(LinkMessage::Batch(StoredBatch { batch, encoded }));
+        if batch.version.0 > update.verified_version {
+            return Err(Status::invalid_argument(
+                "the batch exceeds verified_version",
+            ));
         }
-        batch_id = batch.id;
+        let batch = Arc::new(batch);
+        return Ok(LinkMessage::Batch(StoredBatch { batch, encoded }));
     }
     Ok(LinkMessage::Status(ChainStatus {
         version: CatalogVersion(update.version),
-        batch_id,
+        batch_id: update.batch_id.parse().ok(),
         verified_version: CatalogVersion(update.verified_version),
         first_relayed_version: CatalogVersion(update.first_relayed_version),
         relayed_byte_count: update.relayed_byte_count,
         is_isolated: update.is_isolated,
-        // A node of version 0.4.0 does not report a failing store, so it must not block a batch.
-        is_store_failing: update.is_store_failing.unwrap_or(true),
+        is_store_failing: update.is_store_failing(),
     }))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn only_a_node_that_reports_a_working_store_can_block_a_batch() {
-        let current = encode_status(&ChainStatus::default());
-        for (update, expected) in [(current, false), (ChainUpdate::default(), true)] {
-            let Ok(LinkMessage::Status(status)) = decode_update(update).await else {
-                panic!("the update is a status");
-            };
-            assert_eq!(status.is_store_failing, expected);
-        }
-    }
 }

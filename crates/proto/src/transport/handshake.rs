@@ -63,7 +63,7 @@ impl Transport {
     }
 
     /// Takes the steps that precede the hello of a session with the log node `node`. The preface
-    /// says that no hello follows. Version 0.3.0 does not repeat it, and so passes like a proxy.
+    /// says that no hello follows.
     pub async fn probe_session_port(&self, address: &str, node: NodeId) -> io::Result<()> {
         let [_, preface] = self.get_prefaces();
         let connecting = self.start_handshake(address, Identity::LogNode(node), preface);

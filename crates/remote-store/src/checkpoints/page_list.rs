@@ -113,12 +113,6 @@ impl PageList {
         })
     }
 
-    pub(super) fn count_pages(&self) -> usize {
-        (self.0.iter())
-            .map(|chunk| usize::from(chunk.page_count))
-            .sum()
-    }
-
     pub(super) fn compute_memory_bytes(&self) -> usize {
         self.0.iter().map(PageChunk::compute_memory_bytes).sum()
     }

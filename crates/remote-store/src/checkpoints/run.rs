@@ -19,9 +19,6 @@ pub(super) const INDEX_ENVELOPE: Envelope = Envelope {
     version: 1,
 };
 
-/// Up to this size, a run stores the lists that 0.4.0 can use, which take 26 bytes per page to encode or decode.
-pub(super) const MAX_VERSION1_PAGE_COUNT: usize = 1 << 17;
-
 /// Unique in a shard, because only one process wins each claim. Later runs have higher ids.
 /// A claim starts at a random sequence number, so a copy of the store has no other run with this id.
 #[derive(
@@ -67,7 +64,7 @@ pub(super) struct RunReference {
 pub(super) struct BlockEntry {
     pub(super) first_page: PageKey,
     pub(super) last_page: PageKey,
-    /// Only versions up to 0.3.0 use it. They take an empty one to match every page.
+    /// Unused, and empty in runs of 0.4.0 and later.
     pub(super) bloom_filter: Box<[u64]>,
     pub(super) part: u32,
     pub(super) range: Range<u64>,
@@ -110,34 +107,27 @@ pub(super) struct PageVersion {
     pub(super) is_image: bool,
 }
 
-/// Follows the [`RunIndex`] in its envelope, where versions up to 0.3.0 ignore it.
+/// Follows the [`RunIndex`] in its envelope.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum PageLists {
     /// The run was written by a version up to 0.3.0, or its lists exceed the memory budget.
     Absent,
-    /// The pages of each of [`RunIndex::timelines`], in ascending order. Never part of a [`Run`].
+    /// The pages of each of [`RunIndex::timelines`], in ascending order, as releases 0.4.0 and
+    /// 0.5.0 stored them. Never part of a [`Run`].
     Version1(Vec<Vec<PageVersion>>),
-    /// The same pages, packed. Version 0.4.0 takes it for [`Self::Absent`].
+    /// The same pages, packed.
     Version2(Vec<PageList>),
 }
 
 impl PageLists {
     /// The lists only save requests, so those of a later format can be ignored.
-    fn from_encoded(encoded: &[u8], timeline_count: usize) -> Self {
+    pub(super) fn from_encoded(encoded: &[u8], timeline_count: usize) -> Self {
         let lists = match postcard::from_bytes(encoded) {
             Ok(Self::Version1(lists)) => lists.into_iter().map(PageList::from_versions).collect(),
             Ok(Self::Version2(lists)) => lists.iter().all(PageList::is_valid).then_some(lists),
             _ => None,
         };
         (lists.filter(|lists| lists.len() == timeline_count)).map_or(Self::Absent, Self::Version2)
-    }
-
-    /// Returns `None` if the lists are too large to unpack.
-    pub(super) fn to_version1(&self) -> Option<Self> {
-        let lists = self.get_lists().iter();
-        let page_count: usize = lists.clone().map(PageList::count_pages).sum();
-        (page_count <= MAX_VERSION1_PAGE_COUNT)
-            .then(|| Self::Version1(lists.map(|list| list.iter_versions().collect()).collect()))
     }
 
     pub(super) fn get_lists(&self) -> &[PageList] {

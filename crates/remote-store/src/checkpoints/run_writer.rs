@@ -283,13 +283,11 @@ impl RunWriter {
         let (part_number, index_start) = (part_index.number, data.len() as u64);
         self.record_part(part_index);
         let (index, page_lists) = build_index(self.stored_parts, positions);
-        let (unpacked_lists, page_lists) = match self.list_reservation {
-            Some(_) => (page_lists.to_version1(), page_lists),
-            None => (None, PageLists::Absent),
+        let page_lists = match self.list_reservation {
+            Some(_) => page_lists,
+            None => PageLists::Absent,
         };
-        let stored_lists = unpacked_lists.as_ref().unwrap_or(&page_lists);
-        INDEX_ENVELOPE.append_value(&(&index, stored_lists), &mut data);
-        drop(unpacked_lists);
+        INDEX_ENVELOPE.append_value(&(&index, &page_lists), &mut data);
         let reference = RunReference {
             id: self.id,
             last_part: part_number,

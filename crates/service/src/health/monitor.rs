@@ -270,7 +270,7 @@ impl HealthMonitor {
             let specs = roster.list_probed_nodes(self.node);
             let results = join_all(specs.into_iter().map(async |spec| {
                 let key = (spec.id, spec.address.clone());
-                let probe = probe_node(&self.transport, spec, channels.get(&key).cloned(), true);
+                let probe = probe_node(&self.transport, spec, channels.get(&key).cloned());
                 let result = match timeout(REQUEST_TIMEOUT, probe).await {
                     Ok(result) => result.map_err(|error| format_error_chain(error.as_ref())),
                     Err(_) => Err(format!("no answer within {REQUEST_TIMEOUT:?}")),

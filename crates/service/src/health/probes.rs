@@ -19,12 +19,11 @@ const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const STORE_PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Checks that the node of `spec` serves at its address. Returns `channel`, or a new one if there
-/// is none. A node that does not say whether it is starting passes if `accepts_unknown_state`.
+/// is none.
 pub(super) async fn probe_node(
     transport: &Transport,
     spec: &NodeSpec,
     channel: Option<Channel>,
-    accepts_unknown_state: bool,
 ) -> anyhow::Result<Channel> {
     let identity = Identity::from_node(spec.role, spec.id);
     let channel = match channel {
@@ -41,27 +40,16 @@ pub(super) async fn probe_node(
         Ok(answer) if answer.get_ref().node != spec.id.0 => {
             anyhow::bail!("node {} answers there", answer.get_ref().node)
         }
-        Ok(answer)
-            if answer
-                .get_ref()
-                .is_starting
-                .unwrap_or(!accepts_unknown_state) =>
-        {
-            anyhow::bail!("it is still starting")
-        }
+        Ok(answer) if answer.get_ref().is_starting() => anyhow::bail!("it is still starting"),
         Ok(_) => Ok(channel),
         Err(status) => anyhow::bail!("{}", status.message()),
     }
 }
 
 /// Probes all nodes of `roster` at once.
-pub async fn find_answering_nodes(
-    transport: &Transport,
-    roster: &Roster,
-    accepts_unknown_state: bool,
-) -> BTreeSet<NodeId> {
+pub async fn find_answering_nodes(transport: &Transport, roster: &Roster) -> BTreeSet<NodeId> {
     let probes = roster.nodes.iter().map(|entry| async move {
-        let probe = probe_node(transport, &entry.spec, None, accepts_unknown_state);
+        let probe = probe_node(transport, &entry.spec, None);
         matches!(timeout(NODE_PROBE_TIMEOUT, probe).await, Ok(Ok(_))).then_some(entry.spec.id)
     });
     join_all(probes).await.into_iter().flatten().collect()
@@ -95,7 +83,7 @@ mod tests {
 
     use super::*;
 
-    struct MockNode(Option<bool>);
+    struct MockNode(bool);
 
     #[tonic::async_trait]
     impl Node for MockNode {
@@ -105,7 +93,7 @@ mod tests {
         ) -> Result<Response<IdentifyProcessResponse>, Status> {
             Ok(Response::new(IdentifyProcessResponse {
                 node: 1,
-                is_starting: self.0,
+                is_starting: Some(self.0),
                 ..IdentifyProcessResponse::default()
             }))
         }
@@ -119,12 +107,8 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn node_of_the_previous_release_passes_only_if_an_unknown_state_is_accepted() {
-        for (is_starting, expected) in [
-            (None, [false, true]),
-            (Some(true), [false, false]),
-            (Some(false), [true, true]),
-        ] {
+    async fn node_passes_only_once_it_has_started() {
+        for is_starting in [true, false] {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let spec = NodeSpec {
                 id: NodeId(1),
@@ -138,11 +122,8 @@ mod tests {
             tokio::spawn(async move {
                 (Transport::default().serve_routes(listener, routes, std::future::pending())).await
             });
-            for (accepts_unknown_state, is_expected) in [false, true].into_iter().zip(expected) {
-                let result =
-                    probe_node(&Transport::default(), &spec, None, accepts_unknown_state).await;
-                assert_eq!(result.is_ok(), is_expected, "{is_starting:?}: {result:?}");
-            }
+            let result = probe_node(&Transport::default(), &spec, None).await;
+            assert_eq!(result.is_err(), is_starting, "{result:?}");
         }
     }
 }

@@ -11,8 +11,8 @@ use walbroker_client::{Client, ReplicaError};
 use walbroker_core::protocol::{Refusal, ReplicaState};
 use walbroker_core::{Lsn, NodeId};
 use walbroker_health::{
-    Cause, Finding, FleetHealth, NodeContact, NodeReport, ReplicaObservation, TimelineHealth,
-    TimelineObservation, diagnose_contact, diagnose_timeline,
+    FleetHealth, NodeContact, NodeReport, ReplicaObservation, TimelineHealth, TimelineObservation,
+    diagnose_contact, diagnose_timeline,
 };
 use walbroker_proto::v1::GetNodeHealthRequest;
 use walbroker_proto::v1::node_health_client::NodeHealthClient;
@@ -97,11 +97,6 @@ pub(super) async fn inspect_timeline(
             let members = Vec::from_iter(spec.membership.iter_nodes());
             replica.add_report(report, spec.id, &members);
         }
-        // A tenant's report from a node of version 0.4.0 has no alarms.
-        let own_findings = &mut replica.own_findings;
-        let alarm = (state.as_ref().and_then(|state| state.alarm)).map(Cause::from);
-        let alarm = alarm.filter(|&cause| !own_findings.iter().any(|it| it.has_cause(cause)));
-        own_findings.extend(alarm.map(|cause| Finding::new(cause, "")));
         observation.replicas.insert(node, replica);
         replicas.push(ReplicaStatus { node, state, error });
     }
