@@ -54,6 +54,10 @@ impl LogNode {
     pub fn handle_catalog(&mut self, now: Instant, catalog: &Catalog) {
         let context = &mut self.context;
         context.now = now;
+        if catalog.get_format_level() > context.format_level {
+            context.format_level = catalog.get_format_level();
+            context.save_metadata();
+        }
         context.apply_catalog_generations(catalog);
         let previous = self.applied_catalog.take();
         // A cached catalog can be older than the disk.

@@ -13,8 +13,8 @@ use walbroker_core::protocol::{
 use walbroker_core::storage::TailId;
 use walbroker_core::timeouts::LOG_NODE_PEER_TIMEOUTS;
 use walbroker_core::{
-    CatalogVersion, Generation, Instant, Membership, MembershipVersion, NodeId, SegmentIndex,
-    TimelineId,
+    CatalogVersion, FormatLevel, Generation, Instant, Membership, MembershipVersion, NodeId,
+    SegmentIndex, TimelineId,
 };
 
 use super::admission::AdmissionController;
@@ -84,6 +84,8 @@ pub(super) struct Context {
     pub(super) is_draining: bool,
     /// The version that the replicas reflect.
     pub(super) catalog_version: CatalogVersion,
+    /// The highest level of any catalog that this disk has seen, at which it writes metadata.
+    pub(super) format_level: FormatLevel,
     pub(super) refusal_cause: Option<Box<str>>,
     pub(super) refusal_counts: super::RefusalCounts,
     pub(super) observations: Observations,
@@ -133,6 +135,7 @@ impl Context {
             needs_catalog: false,
             is_draining: false,
             catalog_version: CatalogVersion::default(),
+            format_level: FormatLevel::default(),
             refusal_cause: None,
             refusal_counts: Default::default(),
             observations: Observations::default(),

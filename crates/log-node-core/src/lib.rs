@@ -117,12 +117,12 @@ impl LogNode {
         if context.metadata_batch == context.disk.get_open_number() {
             let generations = context.writer.get_generations().to_entries();
             let metadata = encode_metadata(&NodeMetadata {
+                format_level: context.format_level,
                 catalog_version: context.catalog_version,
                 generations,
                 catalog_batch_id: self.catalog_batch_id,
                 catalog_epoch: context.exclusion.get_catalog_epoch(),
                 applied_exclusions: context.exclusion.list_applied_exclusions(),
-                vote_keys: Vec::new(),
             });
             context
                 .disk
@@ -132,7 +132,9 @@ impl LogNode {
         }
         let batch = &mut context.disk.open_batch;
         (self.replicas).update_each(&batch.metadata_replicas, |replica| {
-            batch.operations.extend(replica.seal_batch())
+            batch
+                .operations
+                .extend(replica.seal_batch(context.format_level))
         });
         Some(context.disk.seal_batch(context.now))
     }

@@ -66,6 +66,7 @@ impl LogNode {
         let first_id = xxhash_rust::xxh3::xxh3_64(process_key.as_flattened());
         let mut context = Context::new(settings, identity, now, disk_usage, first_id);
         context.catalog_version = metadata.catalog_version;
+        context.format_level = metadata.format_level;
         let mut node = Self {
             identity,
             context,

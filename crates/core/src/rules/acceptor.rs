@@ -1,7 +1,5 @@
 //! A replica's part in elections and commits.
 
-use serde::{Deserialize, Serialize};
-
 use crate::protocol::{Candidacy, Elected, Refusal, ReplicaState, TermPromise, Vote};
 use crate::{LogPosition, Lsn, Term, TermHistory};
 
@@ -34,23 +32,16 @@ impl From<StaleTerm> for Refusal {
 ///
 /// A writer is open once a quorum follows it or all members have voted. Its term is then at most
 /// the `opened_term` of some member of every quorum, or the `writer_promise` of every verified member.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Acceptor {
     pub promise: TermPromise,
     pub writer_promise: TermPromise,
     /// The highest opening that this replica or a peer has followed, at most `writer_promise.term`.
-    #[serde(skip)]
     pub opened_term: Term,
     pub history: TermHistory,
     pub commit_lsn: Lsn,
     /// Recovered from the log itself, so that an append writes no metadata.
-    #[serde(skip)]
     pub end_lsn: Lsn,
-}
-
-/// Returns an upper bound on [`Acceptor::opened_term`], which version 0.4.0 does not store.
-pub fn estimate_opened_term(writer_promise: TermPromise, history: &TermHistory) -> Term {
-    writer_promise.term.min(history.get_term())
 }
 
 impl Acceptor {

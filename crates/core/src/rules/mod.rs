@@ -11,7 +11,7 @@ mod reconciliation;
 mod retention;
 mod seal;
 
-pub use acceptor::{Acceptor, StaleTerm, estimate_opened_term};
+pub use acceptor::{Acceptor, StaleTerm};
 pub use commit::{find_acknowledged_lsn, find_proven_commit};
 pub use disk_budget::{
     compute_min_offload_bytes, compute_quiet_allowance, compute_reconciliation_allowance,

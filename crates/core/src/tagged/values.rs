@@ -23,8 +23,8 @@ define_message!(Exclusion { node = 1, generation = 2, partner = 3 });
 define_message!(TailId { generation = 1, boot_count = 2, sequence = 3 });
 define_message!(Range<Lsn> { start = 1, end = 2 });
 define_message!(
-    Acceptor { promise = 1, writer_promise = 2, history = 3, commit_lsn = 4 }
-    unstored { opened_term,  end_lsn }
+    Acceptor { promise = 1, writer_promise = 2, history = 3, commit_lsn = 4, opened_term = 5 }
+    unstored {  end_lsn }
 );
 define_enumeration!(NodeRole { LogNode = 0, PageServer = 1 });
 define_enumeration!(UnverifiedCause { DiskUnverified = 0, Joining = 1, Rebooted = 2, Torn = 3 });

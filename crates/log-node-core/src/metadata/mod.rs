@@ -1,5 +1,10 @@
-//! The stored form of node and replica metadata: a version byte, then `postcard`. The disk adds
-//! the checksum.
+//! The stored form of node and replica metadata: the format level in one byte, and then a body of
+//! that level. The disk adds the checksum.
+//!
+//! The node's record takes a new level no later than any replica's, so an older release refuses the
+//! disk before it reads a replica. A replica's record keeps its level until its next write.
+
+mod legacy;
 
 use std::ops::Range;
 
@@ -10,34 +15,50 @@ use walbroker_catalog::TimelineSpec;
 use walbroker_core::progress::LeasePromise;
 use walbroker_core::rules::{Acceptor, Exclusion, UnverifiedCause};
 use walbroker_core::storage::{StoredState, TailId};
-use walbroker_core::{BatchId, CatalogVersion, Generation, Lsn, NodeId, Term};
+use walbroker_core::tagged::{DecodeError, Value};
+use walbroker_core::{
+    BatchId, CatalogVersion, FormatLevel, Generation, Lsn, NodeId, define_message,
+};
 
-const FORMAT_VERSION: u8 = 1;
+/// Holds a replica's metadata unless it has extents or a long term history.
+const INITIAL_CAPACITY_BYTES: usize = 160;
 
 /// Stored metadata cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MetadataError {
-    #[error("the metadata has format version {0}, but this release reads version {FORMAT_VERSION}")]
-    UnsupportedVersion(u8),
+    #[error("the metadata has format version {0}, but this release reads version {latest}", latest = FormatLevel::LATEST)]
+    UnsupportedVersion(FormatLevel),
     #[error("the metadata is malformed: {0}")]
-    Malformed(#[from] postcard::Error),
+    Positional(#[from] postcard::Error),
+    #[error("the metadata is malformed: {0}")]
+    Tagged(#[from] DecodeError),
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq)]
 pub(super) struct NodeMetadata {
+    pub(super) format_level: FormatLevel,
     /// The replicas reflect this version, so an older catalog must not remove any.
     pub(super) catalog_version: CatalogVersion,
     pub(super) generations: Vec<(NodeId, Generation)>,
-    /// The id of batch `catalog_version`. Version 0.2.0 ends before this field.
+    /// The id of batch `catalog_version`.
     pub(super) catalog_batch_id: Option<BatchId>,
     /// See [`walbroker_core::rules::Readmission::catalog_epoch`].
     pub(super) catalog_epoch: u32,
     /// The exclusions of the last catalog that was applied in full. The disk holds every replica that
-    /// this catalog shares with those nodes. Version 0.4.0 ends before this field.
+    /// this catalog shares with those nodes.
     pub(super) applied_exclusions: Vec<(NodeId, Generation)>,
-    /// Only version 0.5.0 sets it.
-    pub(super) vote_keys: Vec<(NodeId, Vec<u8>)>,
 }
+
+define_message!(
+    NodeMetadata {
+        catalog_version = 1,
+        generations = 2,
+        catalog_batch_id = 3,
+        catalog_epoch = 4,
+        applied_exclusions = 5,
+    }
+    unstored { format_level }
+);
 
 impl NodeMetadata {
     pub(super) fn from_state(stored: &StoredState) -> Result<Self, MetadataError> {
@@ -49,7 +70,7 @@ impl NodeMetadata {
 }
 
 /// The log bytes of `range` are at `offset` in a tail object.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct TailExtent {
     pub(super) tail: TailId,
     /// The payload size of the whole object, from which a restart learns how sparse it is.
@@ -58,14 +79,17 @@ pub(super) struct TailExtent {
     pub(super) range: Range<Lsn>,
 }
 
+define_message!(TailExtent { tail = 1, object_bytes = 2, offset = 3, range = 4 });
+
 impl TailExtent {
     pub(super) fn get_byte_count(&self) -> u64 {
         self.range.end - self.range.start
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq)]
 pub(super) struct ReplicaMetadata {
+    pub(super) format_level: FormatLevel,
     pub(super) spec: TimelineSpec,
     pub(super) acceptor: Acceptor,
     pub(super) lease: LeasePromise,
@@ -73,33 +97,85 @@ pub(super) struct ReplicaMetadata {
     pub(super) uploaded_lsn: Lsn,
     pub(super) page_durable_lsn: Lsn,
     pub(super) witnessed_lsn: Lsn,
+    /// Set in a record of release 0.5.0, whose `witnessed_lsn` may rest on a writer alone.
+    pub(super) may_have_writer_claim: bool,
     pub(super) stream_claim: u64,
     pub(super) extents: Vec<TailExtent>,
-    /// Version 0.2.0 ends before this field.
     pub(super) takeover: Option<Exclusion>,
-    /// Only version 0.5.0 sets these three fields, and version 0.4.0 ends before them.
-    pub(super) confirmed_lsn: Option<Lsn>,
-    pub(super) evidence: Option<(Lsn, Lsn, Term, NodeId)>,
-    pub(super) uncompared_lsn: Option<Lsn>,
     /// Committed bytes that are not served until they have matched the store.
     pub(super) withheld_range: Option<Range<Lsn>>,
-    /// See [`Acceptor::opened_term`].
-    pub(super) opened_term: Option<Term>,
-    /// Only version 0.5.0 sets it.
-    pub(super) offloaded_checksum: Option<(Lsn, Lsn, u32, u32)>,
 }
 
-pub(super) fn encode_metadata(metadata: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(&(FORMAT_VERSION, metadata))
-        .expect("metadata is serializable")
-        .into()
-}
-
-pub(super) fn decode_metadata<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, MetadataError> {
-    // The zero bytes decode as `None` or empty for each field that an earlier release lacks.
-    let padded = [bytes, &[0; 8]].concat();
-    match postcard::take_from_bytes(&padded)? {
-        (FORMAT_VERSION, body) => Ok(postcard::from_bytes(body)?),
-        (version, _) => Err(MetadataError::UnsupportedVersion(version)),
+define_message!(
+    ReplicaMetadata {
+        spec = 1,
+        acceptor = 2,
+        lease = 3,
+        unverified_cause = 4,
+        uploaded_lsn = 5,
+        page_durable_lsn = 6,
+        witnessed_lsn = 7,
+        stream_claim = 8,
+        extents = 9,
+        takeover = 10,
+        withheld_range = 11,
     }
+    unstored { format_level, may_have_writer_claim }
+);
+
+/// A record that is stored at its own format level.
+pub(super) trait Metadata: Value {
+    type Legacy: Serialize + DeserializeOwned + for<'a> From<&'a Self> + Into<Self>;
+
+    fn get_format_level(&self) -> FormatLevel;
+    fn set_format_level(&mut self, level: FormatLevel);
 }
+
+macro_rules! implement_metadata {
+    ($($name:ty: $legacy:ty),*) => {$(
+        impl Metadata for $name {
+            type Legacy = $legacy;
+
+            fn get_format_level(&self) -> FormatLevel {
+                self.format_level
+            }
+
+            fn set_format_level(&mut self, level: FormatLevel) {
+                self.format_level = level;
+            }
+        }
+    )*};
+}
+
+implement_metadata!(NodeMetadata: legacy::LegacyNode, ReplicaMetadata: legacy::LegacyReplica);
+
+pub(super) fn encode_metadata<T: Metadata>(metadata: &T) -> Bytes {
+    let (level, mut encoded) = (
+        metadata.get_format_level(),
+        Vec::with_capacity(INITIAL_CAPACITY_BYTES),
+    );
+    encoded.push(level.0 as u8);
+    if level == FormatLevel::POSITIONAL {
+        encoded = postcard::to_extend(&T::Legacy::from(metadata), encoded)
+            .expect("metadata is serializable");
+    } else {
+        metadata.encode_value(&mut encoded);
+    }
+    // The log store keeps the record in memory.
+    encoded.into_boxed_slice().into()
+}
+
+pub(super) fn decode_metadata<T: Metadata>(bytes: &[u8]) -> Result<T, MetadataError> {
+    let (level, body): (u8, _) = postcard::take_from_bytes(bytes)?;
+    let level = FormatLevel(level.into());
+    let mut metadata = match level {
+        FormatLevel::POSITIONAL => legacy::decode_body::<T::Legacy>(body)?.into(),
+        _ if level.is_supported() => T::decode_message(body)?,
+        _ => return Err(MetadataError::UnsupportedVersion(level)),
+    };
+    metadata.set_format_level(level);
+    Ok(metadata)
+}
+
+#[cfg(test)]
+mod tests;

@@ -6,10 +6,8 @@ use bytes::Bytes;
 use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::progress::LeasePromise;
 use walbroker_core::protocol::{Alarm, Refusal};
-use walbroker_core::rules::{
-    Acceptor, Reconciliation, Takeover, UnverifiedCause, estimate_opened_term,
-};
-use walbroker_core::{LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
+use walbroker_core::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause};
+use walbroker_core::{FormatLevel, LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
 
 use super::{Replica, SegmentComparisons, Witness};
 use crate::Action;
@@ -30,6 +28,7 @@ impl Replica {
         unverified_cause: Option<UnverifiedCause>,
     ) -> Self {
         let metadata = ReplicaMetadata {
+            format_level: context.format_level,
             spec: *spec,
             acceptor: Acceptor::new(spec.start_lsn),
             lease: LeasePromise {
@@ -43,12 +42,8 @@ impl Replica {
             stream_claim: 0,
             extents: Vec::new(),
             takeover: None,
-            confirmed_lsn: None,
-            evidence: None,
-            uncompared_lsn: None,
+            may_have_writer_claim: false,
             withheld_range: None,
-            opened_term: None,
-            offloaded_checksum: None,
         };
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
@@ -80,10 +75,8 @@ impl Replica {
         acceptor.commit_lsn = acceptor
             .commit_lsn
             .clamp(log.get_start_lsn(), acceptor.end_lsn);
-        acceptor.opened_term = (metadata.opened_term)
-            .unwrap_or_else(|| estimate_opened_term(acceptor.writer_promise, &acceptor.history));
         // Version 0.5.0 witnessed a writer's claim before it believed it. Peers repeat a true one.
-        let is_claim = metadata.evidence.is_some() && metadata.witnessed_lsn <= acceptor.end_lsn;
+        let is_claim = metadata.may_have_writer_claim && metadata.witnessed_lsn <= acceptor.end_lsn;
         let witnessed_lsn = if is_claim {
             acceptor.commit_lsn
         } else {
@@ -133,8 +126,9 @@ impl Replica {
         self.log.emit_when_durable(context, Output::Action(action));
     }
 
-    pub(super) fn encode_metadata(&self) -> Bytes {
+    pub(super) fn encode_metadata(&self, format_level: FormatLevel) -> Bytes {
         encode_metadata(&ReplicaMetadata {
+            format_level,
             spec: self.spec,
             acceptor: self.acceptor.clone(),
             lease: self.uploader.get_promise(),
@@ -148,12 +142,8 @@ impl Replica {
             stream_claim: self.streams.get_epoch().claim,
             extents: self.log.get_extents().to_vec(),
             takeover: self.get_completed_takeover(),
-            confirmed_lsn: None,
-            evidence: None,
-            uncompared_lsn: None,
+            may_have_writer_claim: false,
             withheld_range: self.get_withheld_range(),
-            opened_term: Some(self.acceptor.opened_term),
-            offloaded_checksum: None,
         })
     }
 

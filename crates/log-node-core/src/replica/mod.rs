@@ -29,7 +29,7 @@ use walbroker_catalog::TimelineSpec;
 use walbroker_core::protocol::{Alarm, Refusal};
 use walbroker_core::rules::{Acceptor, Reconciliation, Takeover};
 use walbroker_core::storage::WriteOperation;
-use walbroker_core::{Instant, Lsn, NodeId, Term};
+use walbroker_core::{FormatLevel, Instant, Lsn, NodeId, Term};
 
 use self::comparison::SegmentComparisons;
 pub(super) use self::comparison::{ActiveComparison, MAX_COMPARISON_COUNT};
@@ -96,12 +96,12 @@ pub(super) struct Replica {
 
 impl Replica {
     /// Returns the metadata write of the batch that is being sealed, if it needs one.
-    pub(super) fn seal_batch(&mut self) -> Option<WriteOperation> {
+    pub(super) fn seal_batch(&mut self, format_level: FormatLevel) -> Option<WriteOperation> {
         self.log
             .take_metadata_change()
             .then(|| WriteOperation::SetMetadata {
                 timeline: self.spec.id,
-                metadata: self.encode_metadata(),
+                metadata: self.encode_metadata(format_level),
             })
     }
 

@@ -40,7 +40,7 @@ pub(super) struct Cluster {
     sessions: Vec<(NodeId, Vec<Response>)>,
 }
 
-fn start_node(now: Instant, catalog: &mut Catalog, node: NodeId) -> LogNode {
+pub(super) fn start_node(now: Instant, catalog: &mut Catalog, node: NodeId) -> LogNode {
     catalog
         .apply_changes([Change::AdvanceGeneration(node)])
         .unwrap();

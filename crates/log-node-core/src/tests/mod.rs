@@ -7,6 +7,7 @@ mod elections;
 mod exclusion;
 mod failed_openings;
 mod fixture;
+mod format_levels;
 mod hung_store;
 mod impersonation;
 mod lost_commits;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use walbroker_core::protocol::*;
 use walbroker_core::storage::StoredTimeline;
-use walbroker_core::{Instant, Lsn, NodeId, SegmentIndex, Term, TermHistory};
+use walbroker_core::{FormatLevel, Instant, Lsn, SegmentIndex, Term, TermHistory};
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE};
 use super::tail_extents::{build_empty_metadata, start_node};
@@ -98,7 +98,7 @@ fn unproven_claim_within_the_log_is_forgotten_but_evidence_of_a_loss_is_kept() {
     for (stored_lsn, expected_lsn) in [(END_LSN, Lsn(100)), (END_LSN + 1, END_LSN + 1)] {
         let mut metadata = build_empty_metadata();
         (metadata.acceptor.commit_lsn, metadata.witnessed_lsn) = (Lsn(100), stored_lsn);
-        metadata.evidence = Some((Lsn(100), Lsn(100), Term(1), NodeId(1)));
+        (metadata.format_level, metadata.may_have_writer_claim) = (FormatLevel::POSITIONAL, true);
         let mut node = start_with_metadata(metadata);
         let request = Request {
             timeline: TIMELINE,
