@@ -5,6 +5,7 @@
 mod brokers;
 mod catalog;
 mod commands;
+mod gateways;
 mod health;
 mod output;
 mod runtime;

@@ -10,6 +10,7 @@ use walbroker_catalog::{CatalogError, TimelineSpec};
 use walbroker_client_core::writer::WriterError;
 use walbroker_core::protocol::{Alarm, Refusal};
 use walbroker_core::{Lsn, NodeId, Term, TimelineId};
+use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::{Identity, TransportError};
 use walbroker_remote_store::StoreError;
 
@@ -82,6 +83,9 @@ pub enum ClientError {
         timeout: Duration,
         causes: ReplicaErrors,
     },
+    /// A failure of a [`crate::GatewayClient`] that has no variant of its own.
+    #[error(transparent)]
+    Gateway(Failure),
     #[error("the client is closed")]
     Closed,
 }
@@ -91,6 +95,7 @@ impl ClientError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Store(error) => error.is_transient(),
+            Self::Gateway(failure) => failure.reason.is_transient(),
             Self::Refused { refusal, .. } => matches!(refusal, Refusal::RetentionExceeded { .. }),
             Self::BufferFull(_)
             | Self::NoQuorum { .. }
@@ -111,6 +116,13 @@ impl ClientError {
                 timeline: spec.id,
                 identity,
             }),
+        }
+    }
+
+    pub(crate) fn from_failure(timeline: TimelineId, failure: Failure) -> Self {
+        match failure.reason {
+            Reason::UnknownTimeline => CatalogError::UnknownTimeline(timeline).into(),
+            _ => Self::Gateway(failure),
         }
     }
 
@@ -140,6 +152,10 @@ impl ClientError {
                 end_lsn,
                 witnessed_lsn,
             },
+            WriterError::Gateway { reason, message } => {
+                let reason = Reason::parse_name(reason, tonic::Code::FailedPrecondition);
+                Self::from_failure(timeline, Failure::new(reason, message))
+            }
             // A writer retries this refusal unless the catalog confirms it.
             WriterError::Refused(Refusal::UnknownTimeline) => {
                 CatalogError::DeletedTimeline(timeline).into()

@@ -6,6 +6,7 @@ mod clock;
 mod consumer;
 mod error;
 pub mod fleet;
+mod gateway;
 mod missing_segments;
 mod pacer;
 mod page_handover;
@@ -22,6 +23,7 @@ pub use client::{Client, ClientSettings};
 pub use consumer::ConsumerArguments;
 pub use consumer::{ConsumerBatch, ConsumerError, LogConsumer};
 pub use error::{ClientError, ReplicaError, ReplicaErrors};
+pub use gateway::{GatewayClient, GatewayWriter};
 pub use page_reader::{Page, PageReadError, PageReader};
 pub use reader::{LogReader, ReplicaStates};
 pub use sessions::LinkError;
@@ -38,6 +40,8 @@ pub use walbroker_core::{
     Generation, Lsn, NodeId, SegmentSize, StreamEpoch, TenantId, Term, TimelineId,
 };
 pub use walbroker_page_core::{PAGE_SIZE, Record as PageRecord};
+pub use walbroker_proto::gateway::{Failure as GatewayFailure, Reason as GatewayReason};
+pub use walbroker_proto::v1::{CreateTimelineRequest, TimelineDescription};
 pub use walbroker_proto::{Transport, TransportSettings};
 pub use walbroker_remote_store::{CatalogClient, StoreError, StoreSettings};
 
@@ -51,4 +55,5 @@ pub mod internal {
     pub use crate::pacer::Pacer;
     pub use crate::segment_handover::fetch_dependency_report;
     pub use crate::sessions::{SessionOptions, SessionPool};
+    pub use crate::writer::RoutedWriter;
 }

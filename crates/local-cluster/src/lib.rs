@@ -145,6 +145,7 @@ impl LocalCluster {
             store: store.store,
             store_endpoint: store.store_endpoint,
             broker: self.get_broker_addresses(),
+            gateway: self.get_gateway_addresses(),
             tls_directory: self
                 .create_transport_settings(Identity::Admin)?
                 .tls_directory,

@@ -73,8 +73,9 @@ impl Reason {
         matches!(self, Self::Unavailable | Self::Overloaded)
     }
 
-    /// `name` is empty for a status from gRPC itself, and unknown for one from a later release.
-    fn parse_name(name: &str, code: Code) -> Self {
+    /// Returns the reason `name`, or else the closest one to `code`. `name` is empty for a status from gRPC
+    /// itself, and unknown for one from a later release.
+    pub fn parse_name(name: &str, code: Code) -> Self {
         let known = Self::ALL.iter().find(|reason| reason.get_name() == name);
         known.copied().unwrap_or(match code {
             Code::ResourceExhausted => Self::Overloaded,

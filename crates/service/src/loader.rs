@@ -19,6 +19,7 @@ const CONFIG_ID: &str = "config";
 /// The id of the argument that marks any other command as a client.
 const STORE_ID: &str = "store";
 const NODES_ID: &str = "nodes";
+const GATEWAYS_ID: &str = "gateways";
 const PROFILE_ID: &str = "profile";
 /// The id of the flag that runs a one-time action instead of the node. A supervisor would repeat it.
 const RECOVER_STORE_ID: &str = "recover_store";
@@ -73,8 +74,8 @@ pub enum SettingsError {
 /// variable `WALBROKER_SOME_FLAG` or by the key `some_flag` in that file.
 ///
 /// Any other command that has `--store` gets `--profile`, which names a [`Profile`]. If neither is
-/// set, the profile of the local cluster in the default directory applies. Its `--nodes`, `--store*` and
-/// `--broker` flags get environment variables too.
+/// set, the profile of the local cluster in the default directory applies. Its `--nodes`, `--store*`,
+/// `--broker` and `--gateway` flags get environment variables too.
 pub fn load_settings<P: Parser>(
     arguments: impl IntoIterator<Item = impl Into<OsString>>,
 ) -> Result<P, SettingsError> {
@@ -143,13 +144,13 @@ fn add_setting_sources(command: Command) -> Command {
         add_environment_variables(command, |_| true)
     } else if has_argument(&command, STORE_ID) {
         let help = format!(
-            "TOML file with nodes, store, store_endpoint, broker and tls_directory [default without --nodes or --store: {DEFAULT_CLUSTER_DIRECTORY}/{PROFILE_FILE_NAME}]"
+            "TOML file with nodes, store, store_endpoint, broker, gateway and tls_directory [default without --nodes or --store: {DEFAULT_CLUSTER_DIRECTORY}/{PROFILE_FILE_NAME}]"
         );
         let profile = Arg::new(PROFILE_ID)
             .long(PROFILE_ID)
             .env("WALBROKER_PROFILE");
         add_environment_variables(command, |key| {
-            key.starts_with(STORE_ID) || key == NODES_ID || key == "broker"
+            key.starts_with(STORE_ID) || key == NODES_ID || key == "broker" || key == "gateway"
         })
         .arg(
             profile
@@ -239,7 +240,7 @@ fn read_entries(
         (Some(Some(path)), _) => return read_file(&path).map(|table| Some((path, table))),
         (_, Some(Some(path))) => path,
         // An explicit cluster must never be combined with the local cluster's other settings.
-        (_, Some(None)) if !is_set(STORE_ID) && !is_set(NODES_ID) => {
+        (_, Some(None)) if ![STORE_ID, NODES_ID, GATEWAYS_ID].into_iter().any(is_set) => {
             if !default_profile.exists() {
                 return Err(SettingsError::NoCluster);
             }
@@ -252,6 +253,9 @@ fn read_entries(
     // Nodes take precedence over a store, but a profile must not override a flag.
     if is_set(STORE_ID) {
         table.remove(NODES_ID);
+    }
+    if is_set(GATEWAYS_ID) {
+        table.retain(|key, _| key != NODES_ID && !key.starts_with(STORE_ID));
     }
     table.retain(|key, _| iter_settings(command).any(|(name, _)| name == key));
     Ok(Some((path, table)))

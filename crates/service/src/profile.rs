@@ -23,6 +23,11 @@ pub struct Profile {
     pub store_endpoint: Option<String>,
     #[serde(deserialize_with = "read_addresses")]
     pub broker: Vec<String>,
+    #[serde(
+        skip_serializing_if = "Vec::is_empty",
+        deserialize_with = "read_addresses"
+    )]
+    pub gateway: Vec<String>,
     pub tls_directory: Option<PathBuf>,
 }
 

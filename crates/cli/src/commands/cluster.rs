@@ -50,6 +50,9 @@ pub(crate) struct UpArguments {
     /// Further flag for every page server, such as --checkpoint-interval=5s; repeatable
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     page_server_flag: Vec<String>,
+    /// Further flag for every gateway; repeatable
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    gateway_flag: Vec<String>,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -67,6 +70,9 @@ struct Layout {
     /// Number of brokers [default: 1]
     #[arg(long, value_name = "COUNT")]
     brokers: Option<u32>,
+    /// Number of gateways [default: 1]
+    #[arg(long, value_name = "COUNT")]
+    gateways: Option<u32>,
     /// Number of racks [default: 3]
     #[arg(long, value_name = "COUNT")]
     racks: Option<u32>,
@@ -120,6 +126,11 @@ impl Layout {
                 &mut settings.page_server_count,
             ),
             (&mut self.brokers, saved.brokers, &mut settings.broker_count),
+            (
+                &mut self.gateways,
+                saved.gateways,
+                &mut settings.gateway_count,
+            ),
             (&mut self.racks, saved.racks, &mut settings.rack_count),
         ] {
             *count = *flag.get_or_insert(saved_count.unwrap_or(*count));
@@ -180,6 +191,8 @@ async fn run_local_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
         broker_arguments: arguments.broker_flag,
         log_node_arguments: arguments.log_node_flag,
         page_server_arguments: arguments.page_server_flag,
+        gateway_count: 1,
+        gateway_arguments: arguments.gateway_flag,
         ..ClusterSettings::new(std::env::current_exe()?, arguments.directory)
     };
     arguments
@@ -268,7 +281,7 @@ fn print_cluster(cluster: &LocalCluster, output: OutputArguments) -> anyhow::Res
         "http://{}/",
         cluster.get_node(NodeName::Broker(1)).metrics_address
     );
-    output.print_value(&json!({"profile": profile, "log_nodes": log_nodes, "live_page": live_page, "nodes": nodes}), |_| {
+    output.print_value(&json!({"profile": profile, "log_nodes": log_nodes, "gateways": cluster.get_gateway_addresses().join(","), "live_page": live_page, "nodes": nodes}), |_| {
         let rows = cluster.iter_nodes().map(|node| {
             let pid = format_optional(node.get_pid());
             format!("{}\t{pid}\t{}\t{}", node.name, node.address, node.metrics_address)

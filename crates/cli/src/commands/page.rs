@@ -10,6 +10,7 @@ use walbroker_core::Lsn;
 use walbroker_page_core::{PAGE_SIZE, Record};
 
 use super::timeline::{TimelineArguments, append_input, open_input};
+use crate::gateways::GatewayAddresses;
 use crate::output::write_output;
 
 const BYTES_PER_ROW: usize = 16;
@@ -47,6 +48,8 @@ pub(crate) struct WriteArguments {
     /// Offset of the first byte in the page
     #[arg(long, default_value_t = 0)]
     offset: u16,
+    #[command(flatten)]
+    gateways: GatewayAddresses,
 }
 
 pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
@@ -127,5 +130,5 @@ async fn write_page(arguments: WriteArguments) -> anyhow::Result<()> {
         data: &data,
     }
     .encode_into(&mut record)?;
-    append_input(arguments.target, record.as_slice()).await
+    append_input(arguments.target, &arguments.gateways, record.as_slice()).await
 }

@@ -76,6 +76,12 @@ pub enum WriterError {
     /// The term of a [`Delegation::Resume`].
     #[error("no writer has opened the timeline at term {term}")]
     UnknownTerm { term: Term },
+    /// A gateway has refused its client, for a `reason` of `gateway.proto`.
+    #[error("{message}")]
+    Gateway {
+        reason: &'static str,
+        message: String,
+    },
     #[error(transparent)]
     Refused(Refusal),
 }

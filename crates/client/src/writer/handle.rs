@@ -7,8 +7,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 use walbroker_core::{Lsn, Term, TimelineId};
 
-use super::BatchWriter;
 use super::task::{Command, Opening, PendingAppend, WriterStatus, WriterTask};
+use super::{BatchWriter, RoutedWriter};
 use crate::ClientError;
 use crate::clock::compute_deadline;
 
@@ -24,6 +24,10 @@ impl LogWriter {
     /// Spawns the task, which ends with the last handle. A wait of a handle fails after `timeout`
     /// without a commit on its timeline.
     pub fn start(writer: BatchWriter, timeout: Duration) -> Self {
+        Self::start_routed(RoutedWriter::Direct(writer), timeout)
+    }
+
+    pub(crate) fn start_routed(writer: RoutedWriter, timeout: Duration) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
         tokio::spawn(WriterTask::new(writer, timeout).run_commands(receiver));
         Self { commands, timeout }

@@ -12,7 +12,7 @@ use walbroker_client_core::writer::WriterEvent;
 use walbroker_core::protocol::Refusal;
 use walbroker_core::{Lsn, Term, TimelineId};
 
-use super::BatchWriter;
+use super::RoutedWriter;
 use crate::ClientError;
 use crate::clock::compute_deadline;
 
@@ -70,7 +70,7 @@ pub(super) enum Command {
 }
 
 pub(super) struct WriterTask {
-    writer: BatchWriter,
+    writer: RoutedWriter,
     timeout: Duration,
     /// The openings that have not failed.
     openings: FxHashMap<TimelineId, Opening>,
@@ -85,7 +85,7 @@ pub(super) struct WriterTask {
 }
 
 impl WriterTask {
-    pub(super) fn new(writer: BatchWriter, timeout: Duration) -> Self {
+    pub(super) fn new(writer: RoutedWriter, timeout: Duration) -> Self {
         Self {
             writer,
             timeout,
@@ -141,9 +141,11 @@ impl WriterTask {
         match command {
             Command::Open(opening) | Command::Seal(opening) | Command::CloseTimeline(opening)
                 if opening.status.borrow().failure.is_some() => {}
-            Command::Open(opening) => self.start_election(opening, BatchWriter::open_timeline),
+            Command::Open(opening) => self.start_election(opening, RoutedWriter::open_timeline),
             Command::Seal(opening) => {
-                self.start_election(opening.clone(), BatchWriter::seal_timeline);
+                self.start_election(opening.clone(), |writer, timeline| {
+                    writer.get_direct_writer().seal_timeline(timeline)
+                });
                 if self.is_running(&opening) {
                     self.seals.insert(opening.timeline, Vec::new());
                 }
@@ -173,7 +175,7 @@ impl WriterTask {
     fn start_election(
         &mut self,
         opening: Opening,
-        start: fn(&mut BatchWriter, TimelineId) -> Result<(), ClientError>,
+        start: fn(&mut RoutedWriter, TimelineId) -> Result<(), ClientError>,
     ) {
         let timeline = opening.timeline;
         if let Err(error) = start(&mut self.writer, timeline) {
@@ -263,10 +265,6 @@ impl WriterTask {
     }
 
     fn build_timeout_error(&self, timeline: TimelineId) -> ClientError {
-        ClientError::NoQuorum {
-            timeline,
-            timeout: self.timeout,
-            causes: self.writer.get_replica_errors(timeline),
-        }
+        self.writer.build_timeout_error(timeline, self.timeout)
     }
 }

@@ -74,7 +74,7 @@ async fn cluster_resumes_with_its_data_after_ctrl_c_and_after_a_kill() {
     expect_failure(create_command(&["status", "--store=other"]), "--broker").await;
 
     let (mut supervisor, pids) = start_cluster(directory.path(), &[]);
-    assert_eq!(pids.len(), 6);
+    assert_eq!(pids.len(), 7);
     run_command(&["page", "write", timeline, "0", "second", "--offset=5"]).await;
     supervisor.kill_process().unwrap();
     wait_until("every node has exited", async || {
@@ -83,7 +83,7 @@ async fn cluster_resumes_with_its_data_after_ctrl_c_and_after_a_kill() {
     .await;
 
     let (mut supervisor, pids) = start_cluster(directory.path(), &["--log-nodes=5"]);
-    assert_eq!(pids.len(), 7);
+    assert_eq!(pids.len(), 8);
     let page_server = Pid::from_raw(pids[6]).unwrap();
     kill_process(page_server, Signal::KILL).unwrap();
     let page = run_command(&["page", "get", timeline, "0", "--raw", "--timeout=90s"]).await;
@@ -117,7 +117,7 @@ async fn page_servers_share_one_default_cache_unless_its_size_is_set() {
 async fn cluster_resumes_without_its_removed_nodes() {
     let _permit = acquire_cluster_permit().await;
     let directory = tempfile::tempdir().unwrap();
-    for node_count in [7, 5] {
+    for node_count in [8, 6] {
         let (mut supervisor, pids) =
             start_cluster(directory.path(), &["--log-nodes=4", "--page-servers=2"]);
         assert_eq!(pids.len(), node_count);

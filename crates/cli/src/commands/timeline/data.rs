@@ -6,21 +6,26 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bytes::BytesMut;
-use futures::TryStreamExt;
+use bytes::{Bytes, BytesMut};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use serde_json::json;
 use tokio::io::{AsyncRead, AsyncReadExt};
-use walbroker_client::{Client, ClientError, TimelineWriter};
+use walbroker_client::{Client, ClientError, GatewayClient, TimelineWriter};
 use walbroker_core::Lsn;
 
 use super::TimelineArguments;
 use super::diagnosis::inspect_timeline;
 use crate::brokers::BrokerAddresses;
+use crate::gateways::GatewayAddresses;
 use crate::health::format_findings;
 use crate::output::{format_count, write_output};
 
 const INPUT_BUFFER_BYTES: usize = 1 << 20;
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// Consecutive parts of a log, each with its LSN.
+type Chunks = BoxStream<'static, Result<(Lsn, Bytes), ClientError>>;
 
 #[derive(clap::Args)]
 pub(crate) struct AppendArguments {
@@ -28,6 +33,8 @@ pub(crate) struct AppendArguments {
     target: TimelineArguments,
     /// The bytes to append. Without it, or with -, standard input is committed as it arrives
     data: Option<OsString>,
+    #[command(flatten)]
+    gateways: GatewayAddresses,
 }
 
 #[derive(clap::Args)]
@@ -43,6 +50,8 @@ pub(crate) struct ReadArguments {
     /// Keep printing bytes as they commit, until the timeline is sealed
     #[arg(long, conflicts_with = "end_lsn")]
     follow: bool,
+    #[command(flatten)]
+    gateways: GatewayAddresses,
 }
 
 /// Returns a reader of `data`, or of standard input if it is absent or `-`.
@@ -54,21 +63,32 @@ pub(in crate::commands) fn open_input(data: Option<OsString>) -> Box<dyn AsyncRe
 }
 
 pub(super) async fn append_data(arguments: AppendArguments) -> anyhow::Result<()> {
-    append_input(arguments.target, open_input(arguments.data)).await
+    append_input(
+        arguments.target,
+        &arguments.gateways,
+        open_input(arguments.data),
+    )
+    .await
 }
 
 /// Appends all of `input`, and prints the committed range.
 pub(in crate::commands) async fn append_input(
     target: TimelineArguments,
+    gateways: &GatewayAddresses,
     input: impl AsyncRead + Unpin,
 ) -> anyhow::Result<()> {
+    if let Some(client) = gateways.create_client(&target.client)? {
+        let opening = client.open_writer(target.timeline);
+        return append_to_timeline(opening, client.clone().close(), &target, input).await;
+    }
     let client = Client::connect_to_timeline(&target.client, target.timeline).await?;
     ensure!(
         !client.find_timeline(target.timeline).await?.is_postgres(),
         "timeline {} holds PostgreSQL's WAL, which only `walbroker postgres ingest` may write",
         target.timeline
     );
-    let result = append_to_timeline(&client, &target, input).await;
+    let opening = client.open_writer(target.timeline);
+    let result = append_to_timeline(opening, client.clone().close(), &target, input).await;
     let cause = (result.as_ref().err()).and_then(|error| error.downcast_ref());
     if cause.is_some_and(ClientError::is_transient)
         && let Ok(spec) = client.find_timeline(target.timeline).await
@@ -85,15 +105,16 @@ pub(in crate::commands) async fn append_input(
 }
 
 async fn append_to_timeline(
-    client: &Client,
+    opening: impl Future<Output = Result<TimelineWriter, ClientError>>,
+    closing: impl Future<Output = ()>,
     target: &TimelineArguments,
     input: impl AsyncRead + Unpin,
 ) -> anyhow::Result<()> {
-    let writer = client.open_writer(target.timeline).await?;
+    let writer = opening.await?;
     let start_lsn = writer.get_commit_lsn();
     let result = copy_input(input, &writer).await;
     let (term, end_lsn) = (writer.get_term(), writer.get_commit_lsn());
-    client.clone().close().await;
+    closing.await;
     let summary = format!(
         "{} at LSN {start_lsn}..{end_lsn}",
         format_count(end_lsn - start_lsn, "byte")
@@ -128,17 +149,44 @@ async fn copy_input(
 }
 
 pub(super) async fn read_data(arguments: ReadArguments) -> anyhow::Result<()> {
-    let TimelineArguments {
-        timeline,
-        client,
-        output,
-    } = arguments.target;
-    let client = Client::connect_to_timeline(&client, timeline).await?;
+    let mut chunks = match arguments.gateways.create_client(&arguments.target.client)? {
+        Some(client) => start_gateway_read(&client, &arguments).await?,
+        None => start_direct_read(&arguments).await?,
+    };
+    while let Some((lsn, mut chunk)) = chunks.try_next().await? {
+        if arguments.target.output.json {
+            let value = json!({"lsn": lsn, "data_base64": BASE64_STANDARD.encode(&chunk)});
+            chunk = format!("{value}\n").into();
+        }
+        // A slow reader of standard output must not stall the sessions with the log nodes.
+        tokio::task::spawn_blocking(move || write_output(&chunk)).await??;
+    }
+    Ok(())
+}
+
+async fn start_gateway_read(
+    client: &GatewayClient,
+    arguments: &ReadArguments,
+) -> anyhow::Result<Chunks> {
+    let timeline = arguments.target.timeline;
+    if !arguments.follow {
+        return Ok(client.stream_range(timeline, arguments.start_lsn, arguments.end_lsn));
+    }
+    let start_lsn = match arguments.start_lsn {
+        Some(lsn) => lsn,
+        None => Lsn(client.describe_timeline(timeline).await?.start_lsn),
+    };
+    Ok(client.follow_timeline(timeline, Some(start_lsn)))
+}
+
+async fn start_direct_read(arguments: &ReadArguments) -> anyhow::Result<Chunks> {
+    let timeline = arguments.target.timeline;
+    let client = Client::connect_to_timeline(&arguments.target.client, timeline).await?;
     let reader = client.get_reader();
     let mut lsn = arguments
         .start_lsn
         .unwrap_or(client.find_timeline(timeline).await?.start_lsn);
-    let mut chunks = if arguments.follow {
+    let chunks = if arguments.follow {
         reader.follow_timeline(timeline, lsn)
     } else {
         let (end_lsn, explanation) = match arguments.end_lsn {
@@ -154,15 +202,9 @@ pub(super) async fn read_data(arguments: ReadArguments) -> anyhow::Result<()> {
         );
         reader.stream_range(timeline, lsn..end_lsn)
     };
-    while let Some(mut chunk) = chunks.try_next().await? {
-        let chunk_lsn = lsn;
-        lsn = lsn + chunk.len() as u64;
-        if output.json {
-            let value = json!({"lsn": chunk_lsn, "data_base64": BASE64_STANDARD.encode(&chunk)});
-            chunk = format!("{value}\n").into();
-        }
-        // A slow reader of standard output must not stall the sessions with the log nodes.
-        tokio::task::spawn_blocking(move || write_output(&chunk)).await??;
-    }
-    Ok(())
+    let add_lsn = move |chunk: Bytes| {
+        let end_lsn = lsn + chunk.len() as u64;
+        (std::mem::replace(&mut lsn, end_lsn), chunk)
+    };
+    Ok(chunks.map_ok(add_lsn).boxed())
 }

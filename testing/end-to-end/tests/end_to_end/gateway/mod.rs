@@ -1,11 +1,14 @@
 //! Tests of gateways, on clusters with mutual TLS.
 
 mod appends;
+mod commands;
+mod faults;
 mod subscriptions;
 mod timelines;
 
 use futures::TryStreamExt;
 use tonic::transport::Channel;
+use walbroker_client::GatewayClient;
 use walbroker_core::{NodeId, TenantId, TimelineId};
 use walbroker_local_cluster::NodeName;
 use walbroker_proto::gateway::{Failure, Reason};
@@ -13,7 +16,7 @@ use walbroker_proto::v1::gateway_client::GatewayClient as GrpcClient;
 use walbroker_proto::v1::{AppendRequest, CreateTimelineRequest, OpenTimelineRequest, ReadRequest};
 use walbroker_proto::{Identity, Transport};
 
-use crate::support::TestCluster;
+use crate::support::{TIMEOUT, TestCluster};
 
 const TENANT: u32 = 7;
 const WRITER: Identity = Identity::Writer(TenantId(TENANT));
@@ -40,6 +43,12 @@ fn connect_stub(cluster: &TestCluster, gateway_id: u32, identity: Identity) -> S
             .create_gateway_channel(&address.to_string())
             .unwrap(),
     )
+}
+
+/// Returns a client that prefers gateway 1.
+fn create_client(cluster: &TestCluster, identity: Identity) -> GatewayClient {
+    let transport = cluster.create_transport_settings(identity).unwrap();
+    GatewayClient::new(cluster.get_gateway_addresses(), &transport, TIMEOUT).unwrap()
 }
 
 fn build_creation() -> CreateTimelineRequest {
