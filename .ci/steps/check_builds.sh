@@ -4,7 +4,7 @@ default_steps+=(check_builds)
 
 check_builds() {
   isolate_build
-  RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps --document-private-items
+  RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps --document-private-items --keep-going
 
   # A workspace build always enables the `server` feature, which the client library omits.
   cargo check --locked --package walbroker-client

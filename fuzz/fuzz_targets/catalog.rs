@@ -1,8 +1,8 @@
 //! Batch bodies, behind their checksums, are refused or give a catalog that can be used.
 #![no_main]
 
-use walbroker_core::{FormatLevel, NodeId};
 use walbroker_catalog::{Batch, Catalog, CatalogScope, TimelineRequest};
+use walbroker_core::{FormatLevel, NodeId};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Ok(contents) = postcard::from_bytes::<[(bool, &[u8]); 2]>(data) else {

@@ -45,7 +45,7 @@ impl PeerMonitor {
 
     /// Swaps this server's owned shards with their followers, and permits it to exit. The plan is empty
     /// until each of its shards has another server that has caught up, within the tolerance of
-    /// [`compute_lag_tolerance`], and has no such permission.
+    /// `compute_lag_tolerance`, and has no such permission.
     pub fn plan_exit(&self, catalog: &Catalog) -> Vec<Change> {
         let (planner, node) = (Planner::new(self, catalog), self.node);
         let Some(own_timeout) = self.round.own_reply.exit_timeout else {

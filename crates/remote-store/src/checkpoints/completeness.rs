@@ -24,7 +24,7 @@ const MAX_PART_RETRY_COUNT: usize = 8;
 
 impl RemoteStore {
     /// Like [`Self::load_view`], but if the last manifest names a missing run, the view has that
-    /// manifest's number and the runs of [`Self::find_complete_view`]. While listings fail, the view
+    /// manifest's number and the runs of `Self::find_complete_view`. While listings fail, the view
     /// may be the last before a gap in the chain, which is a valid base too.
     pub async fn load_usable_view(
         &self,
