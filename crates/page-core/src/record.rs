@@ -57,7 +57,7 @@ static MARKER_FINDER: LazyLock<Finder<'static>> = LazyLock::new(|| Finder::new(&
 ///     });
 /// }
 /// assert_eq!(record_count, 1);
-/// # Ok::<(), crate::RecordError>(())
+/// # Ok::<(), walbroker_page_core::RecordError>(())
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Record<'a> {

@@ -50,8 +50,7 @@ pub struct ConsumerBatch {
 ///
 /// ```no_run
 /// # use std::sync::Arc;
-/// # use walbroker_client::{LogConsumer, progress::Reporter};
-/// # use walbroker_core::{Term, catalog::{Catalog, TimelineSpec}, consumer::ConsumerSettings};
+/// # use walbroker_client::{Catalog, ConsumerSettings, LogConsumer, Term, TimelineSpec, progress::Reporter};
 /// # use tokio::{fs::File, io::AsyncWriteExt, sync::watch};
 /// # async fn copy_log(
 /// #     transport: walbroker_proto::Transport,

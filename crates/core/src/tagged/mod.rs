@@ -227,9 +227,9 @@ pub fn take_packed<T: Value>(input: &mut &[u8]) -> Result<T, DecodeError> {
     T::decode_value(Payload::Varint(decode_varint(input)?))
 }
 
-/// Implements [`Value`](crate::tagged::Value) for a struct, given a tag for each field.
+/// Implements [`Value`] for a struct, given a tag for each field.
 ///
-/// `field = TAG as Encoding` selects another [`Field`](crate::tagged::Field) implementation. The
+/// `field = TAG as Encoding` selects another [`Field`] implementation. The
 /// fields in a final `unstored { .. }` list decode as their default values.
 #[macro_export]
 macro_rules! define_message {
@@ -275,7 +275,7 @@ macro_rules! define_message {
     };
 }
 
-/// Implements [`Value`](crate::tagged::Value) for an enum without fields, given each variant's number.
+/// Implements [`Value`] for an enum without fields, given each variant's number.
 #[macro_export]
 macro_rules! define_enumeration {
     ($name:ty { $($variant:ident = $tag:literal),* $(,)? }) => {
