@@ -103,6 +103,12 @@ impl Simulation {
 
     /// Makes `writer` start an election.
     pub fn open_timeline(&mut self, writer: NodeId, timeline: TimelineId) {
+        *self
+            .world
+            .history
+            .opening_counts
+            .entry(timeline)
+            .or_default() += 1;
         self.send_input(writer, Input::Open(timeline));
     }
 

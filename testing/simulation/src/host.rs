@@ -7,8 +7,8 @@ use walbroker_core::protocol::SessionRole;
 use walbroker_core::{Instant, NodeId};
 
 use crate::process::{
-    BrokerProcess, Environment, FaultyClientProcess, Input, LogNodeProcess, OperatorProcess,
-    PageServerProcess, Process, SubscriberProcess, WriterProcess,
+    BrokerProcess, Environment, FaultyClientProcess, GatewayProcess, Input, LogNodeProcess,
+    OperatorProcess, PageServerProcess, Process, SubscriberProcess, WriterProcess,
 };
 use crate::world::{ProcessId, World};
 
@@ -18,6 +18,8 @@ pub const LOG_NODES: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), 
 pub const PAGE_SERVERS: [NodeId; 2] = [NodeId(11), NodeId(12)];
 /// The processes that write timelines.
 pub const WRITERS: [NodeId; 2] = [NodeId(21), NodeId(22)];
+/// The gateways. Only a scenario or a seed of [`crate::GATEWAY_SEEDS`] starts them.
+pub const GATEWAYS: [NodeId; 2] = [NodeId(25), NodeId(26)];
 /// The brokers, of which [`crate::SimulationSettings::broker_count`] are used.
 pub const BROKERS: [NodeId; 2] = [NodeId(31), NodeId(32)];
 /// The process that finishes replica moves and reads logs back.
@@ -55,6 +57,7 @@ impl Host {
             node if LOG_NODES.contains(&node) => Box::new(LogNodeProcess::recover(environment)),
             node if PAGE_SERVERS.contains(&node) => Box::new(PageServerProcess::new(environment)),
             node if WRITERS.contains(&node) => Box::new(WriterProcess::new()),
+            node if GATEWAYS.contains(&node) => Box::new(GatewayProcess::new()),
             node if BROKERS.contains(&node) => Box::new(BrokerProcess::default()),
             FAULTY_WRITER => Box::new(FaultyClientProcess::new(None)),
             FAULTY_CONSUMER => Box::new(FaultyClientProcess::new(Some(PAGE_SERVERS[0]))),

@@ -16,6 +16,7 @@ mod detachment;
 mod disk;
 mod faults;
 mod fleet;
+mod gateway_clients;
 mod host;
 mod machines;
 mod network;
@@ -32,13 +33,15 @@ mod world;
 
 pub use coverage::Coverage;
 pub use faults::{DiskLoss, Fault, Shutdown};
+pub use gateway_clients::{ClientAction, ClientId};
 pub use host::{
-    BROKERS, FAULTY_CONSUMER, FAULTY_WRITER, LOG_NODES, OPERATOR, PAGE_SERVERS, SUBSCRIBER, WRITERS,
+    BROKERS, FAULTY_CONSUMER, FAULTY_WRITER, GATEWAYS, LOG_NODES, OPERATOR, PAGE_SERVERS,
+    SUBSCRIBER, WRITERS,
 };
 pub use machines::ReplacedMachine;
 pub use random::{
-    FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, SUBSCRIBER_SEEDS, SeedResults, run_seed,
-    run_seeds,
+    FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, GATEWAY_SEEDS, SUBSCRIBER_SEEDS, SeedResults,
+    run_seed, run_seeds,
 };
 pub use simulation::{Simulation, SimulationSettings};
 pub use startup::StartupStep;

@@ -20,6 +20,7 @@ pub(crate) use self::promises::UnconfirmedReads;
 pub(crate) use self::reports::ReportOrder;
 pub(crate) use self::retention::ACKNOWLEDGEMENT;
 pub(crate) use self::streaming::{AppliedLog, StreamEpochs};
+use crate::gateway_clients::{ClientId, GatewayClient, OpeningRecord};
 
 /// What the checkers remember of a run.
 #[derive(Default)]
@@ -32,6 +33,10 @@ pub(crate) struct History {
     elections: FxHashMap<(TimelineId, Term), (WriterId, Lsn)>,
     /// The highest term at which a writer has become open.
     pub(crate) opened_terms: FxHashMap<TimelineId, Term>,
+    pub(crate) openings: FxHashMap<TimelineId, Vec<OpeningRecord>>,
+    /// The openings that were requested, whatever their result.
+    pub(crate) opening_counts: FxHashMap<TimelineId, usize>,
+    pub(crate) gateway_clients: FxHashMap<ClientId, GatewayClient>,
     lease_holders: FxHashMap<TimelineId, BTreeMap<LeaseEpoch, NodeId>>,
     /// The epoch and candidate of each lease request, by `request_id`.
     lease_requests: FxHashMap<u64, (LeaseEpoch, NodeId)>,

@@ -3,6 +3,7 @@
 mod broker;
 mod catalog;
 mod faulty_client;
+mod gateway;
 mod log_node;
 mod operator;
 mod page_server;
@@ -25,11 +26,13 @@ use walbroker_log_node_core::{Action, Completion};
 
 pub(crate) use self::broker::BrokerProcess;
 pub(crate) use self::faulty_client::FaultyClientProcess;
+pub(crate) use self::gateway::GatewayProcess;
 pub(crate) use self::log_node::LogNodeProcess;
 pub(crate) use self::operator::OperatorProcess;
 pub(crate) use self::page_server::PageServerProcess;
 pub(crate) use self::subscriber::SubscriberProcess;
 pub(crate) use self::writer::WriterProcess;
+use crate::gateway_clients::ClientRequest;
 use crate::network::{Packet, Socket};
 use crate::store::{StoreReply, StoreRequest};
 use crate::world::{ProcessId, World};
@@ -48,6 +51,8 @@ pub(crate) enum Input {
     Drain,
     Open(TimelineId),
     Seal(TimelineId),
+    /// A gateway receives a request.
+    Client(ClientRequest),
     /// A writer appends this many random bytes.
     Append(TimelineId, u64),
     /// A faulty client sends this to every replica, and nothing random from then on.

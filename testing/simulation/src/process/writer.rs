@@ -179,9 +179,7 @@ impl WriterProcess {
                 };
                 self.openings
                     .insert(timeline, Opening::Open { term, uncommitted });
-                let opened_term = world.history.opened_terms.entry(timeline).or_default();
-                *opened_term = term.max(*opened_term);
-                world.check_committed("an opening", timeline, end_lsn, &[]);
+                world.record_opening(timeline, term, end_lsn, None);
                 world.coverage.count_path("writer.Opened");
             }
             (

@@ -5,6 +5,7 @@
 //! and P3 while the faults last. Half of those, and a sixth of the others, run on a slow store.
 
 mod deadlines;
+mod gateways;
 mod operations;
 mod page_memory;
 mod runner;
@@ -23,6 +24,7 @@ use walbroker_core::{NodeId, TimelineId};
 use walbroker_log_node_core::LogNodeSettings;
 
 use self::deadlines::Deadlines;
+pub use self::gateways::GATEWAY_SEEDS;
 use self::operations::{OPERATIONS, Repair};
 pub use self::page_memory::FIRST_PAGE_MEMORY_SEED;
 use self::page_memory::PAGE_MEMORY_SIZES;
@@ -30,7 +32,8 @@ pub use self::runner::{SeedResults, run_seeds};
 pub use self::store_faults::FIRST_STORE_FAULT_SEED;
 use self::store_faults::STORE_OPERATIONS;
 use crate::{
-    Coverage, Fault, LOG_NODES, SEGMENT_BYTES, SUBSCRIBER, Simulation, SimulationSettings, WRITERS,
+    Coverage, Fault, GATEWAYS, LOG_NODES, SEGMENT_BYTES, SUBSCRIBER, Simulation,
+    SimulationSettings, WRITERS,
 };
 
 /// These always draw the least upload memory, the most faults and the most appends.
@@ -48,6 +51,7 @@ struct RandomRun {
     faulty_node: Option<NodeId>,
     repairs: Vec<(Duration, Repair)>,
     is_stressed: bool,
+    has_gateways: bool,
     has_store_faults: bool,
     catalog_backups: Vec<Rc<Catalog>>,
 }
@@ -77,6 +81,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
         faulty_node,
         repairs: Vec::new(),
         is_stressed,
+        has_gateways: GATEWAY_SEEDS.contains(&seed),
         has_store_faults: seed >= FIRST_STORE_FAULT_SEED && faulty_node.is_none(),
         catalog_backups: Vec::new(),
     };
@@ -89,8 +94,14 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     if SUBSCRIBER_SEEDS.contains(&seed) {
         run.simulation.start_node(SUBSCRIBER);
     }
+    if run.has_gateways {
+        GATEWAYS
+            .into_iter()
+            .for_each(|node| run.simulation.start_node(node));
+    }
     run.inject_faults();
     run.heal_fleet();
+    run.finish_gateway_appends();
     run.simulation.check_convergence();
     let mut world = run.simulation.world;
     for (branch, count) in take_branch_counts() {
@@ -187,6 +198,9 @@ impl RandomRun {
     }
 
     fn write_timeline(&mut self) {
+        if self.has_gateways {
+            return self.write_through_gateways();
+        }
         let (timeline, writer) = (self.draw_timeline(), self.draw_item(&WRITERS));
         let byte_count = self.rng.random_range(1..=SEGMENT_BYTES / 2);
         if !WRITERS

@@ -2,6 +2,7 @@
 //!
 //! Each model can also run with one rule removed, and must then find a violation.
 
+mod delegation;
 mod lease;
 mod replication;
 mod streaming;

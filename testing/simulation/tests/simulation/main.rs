@@ -7,6 +7,7 @@ mod disk_pressure;
 mod elections;
 mod exclusion;
 mod faulty_clients;
+mod gateways;
 mod offloaded_commits;
 mod partial_links;
 mod reads;

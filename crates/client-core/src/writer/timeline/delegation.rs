@@ -34,6 +34,12 @@ impl Delegation {
         }
     }
 
+    /// Returns whether the votes of all members may open the timeline. A new writer needs a quorum
+    /// that follows it: a disk loss can erase votes, and its gateway may be gone by then.
+    pub fn permits_fast_path(self) -> bool {
+        matches!(self, Self::Resume(_))
+    }
+
     /// Returns the candidacy after winning `term` with voters whose highest `writer_promise` is
     /// `promised_writer_term`.
     pub fn get_elected_candidacy(
@@ -54,13 +60,11 @@ impl Delegation {
 }
 
 impl TimelineWriter {
-    /// Returns whether the votes of all members may open the timeline. A delegated opening needs a
-    /// quorum that follows it: a disk loss can erase votes, and its gateway may be gone by then.
     pub(super) fn permits_fast_path(&self) -> bool {
-        match self.delegation {
-            None => self.candidacy == Candidacy::Open,
-            Some(delegation) => matches!(delegation, Delegation::Resume(_)),
-        }
+        self.delegation.map_or(
+            self.candidacy == Candidacy::Open,
+            Delegation::permits_fast_path,
+        )
     }
 
     /// Fails if this opening must not stand again.
