@@ -17,8 +17,15 @@ use walbroker_core::Lsn;
 use crate::socket::Socket;
 use crate::{PostgresError, PrimarySettings};
 
-/// A streaming primary answers a status update every second, so this much silence is a failure.
+/// How long a connection or a command may take to answer.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Both sides of an ingest stream send a message every second, and close it after this much silence.
+/// The server then releases the slot, so commits resume within 5 s after either machine vanishes.
+pub(crate) const STREAM_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The module lets only clients with this parameter confirm commits. Any server accepts it.
+const CLIENT_PARAMETER: (&str, &str) = ("walbroker.client_version", env!("CARGO_PKG_VERSION"));
 
 /// PostgreSQL sends at most 16 WAL pages in a message, which is 1 MiB at the largest page size.
 const MAX_MESSAGE_BYTES: usize = 2 << 20;
@@ -37,6 +44,7 @@ pub(crate) struct MessageReader {
     buffer: BytesMut,
     /// The LSN from which the current stream of an ancestor timeline is not the server's WAL.
     pub(crate) stream_end_lsn: Option<Lsn>,
+    pub(crate) silence_timeout: Duration,
 }
 
 impl MessageReader {
@@ -88,11 +96,14 @@ impl MessageReader {
         if self.buffer.capacity() == self.buffer.len() {
             self.buffer.reserve(READ_BUFFER_BYTES);
         }
-        match tokio::time::timeout(SILENCE_TIMEOUT, self.socket.read_buf(&mut self.buffer))
-            .await??
-        {
-            0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            _ => Ok(()),
+        let timeout = self.silence_timeout;
+        match tokio::time::timeout(timeout, self.socket.read_buf(&mut self.buffer)).await {
+            Ok(Ok(0)) => Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(result) => result.map(drop),
+            Err(_) => Err(io::Error::new(
+                io::ErrorKind::TimedOut,
+                format!("the server has sent nothing for {timeout:?}"),
+            )),
         }
     }
 }
@@ -123,9 +134,18 @@ impl Connection {
     pub(crate) async fn open_replication(
         settings: &PrimarySettings,
     ) -> Result<Self, PostgresError> {
-        // The module lets only clients with this parameter confirm commits. Any server accepts it.
-        let version = ("walbroker.client_version", env!("CARGO_PKG_VERSION"));
-        Self::open(settings, &[("replication", "true"), version]).await
+        Self::open(settings, &[("replication", "true"), CLIENT_PARAMETER]).await
+    }
+
+    /// Like [`Self::open_replication`], but the server ends a stream after [`STREAM_TIMEOUT`].
+    pub(crate) async fn open_ingestion(settings: &PrimarySettings) -> Result<Self, PostgresError> {
+        let timeout = format!("{}ms", STREAM_TIMEOUT.as_millis());
+        let mode = [
+            ("replication", "true"),
+            CLIENT_PARAMETER,
+            ("wal_sender_timeout", &timeout),
+        ];
+        Self::open(settings, &mode).await
     }
 
     /// Opens a connection for SQL.
@@ -147,6 +167,7 @@ impl Connection {
                 socket: read_half,
                 buffer: BytesMut::new(),
                 stream_end_lsn: None,
+                silence_timeout: SILENCE_TIMEOUT,
             },
             writer: MessageWriter {
                 socket: write_half,

@@ -22,6 +22,8 @@ pub enum PostgresError {
     Server { code: String, message: String },
     #[error("the primary ended replication")]
     StreamEnded,
+    #[error("fenced: another ingest writes timeline {0}")]
+    Replaced(TimelineId),
     #[error("no WAL was committed for {0:?}")]
     Stalled(Duration),
     #[error("unexpected response from PostgreSQL: {0}")]
@@ -221,6 +223,7 @@ impl PostgresError {
     pub(crate) fn is_final(&self) -> bool {
         match self {
             Self::WrongSource { .. }
+            | Self::Replaced(_)
             | Self::Diverged(_)
             | Self::WalRemoved(_)
             | Self::MissingSlot(_) => true,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use walbroker_client::{Client, TimelineWriter};
 use walbroker_core::{Lsn, TimelineId};
 
-use crate::connection::{Connection, MessageReader, MessageWriter};
+use crate::connection::{Connection, MessageReader, MessageWriter, STREAM_TIMEOUT};
 use crate::digests::WalDigests;
 use crate::lineage::Lineage;
 use crate::names::SlotName;
@@ -19,7 +19,7 @@ use crate::{PostgresError, PrimarySettings, format_lsn};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// The longest interval between status updates. It must be below `wal_sender_timeout`.
+/// The longest interval between status updates. It must be well below [`STREAM_TIMEOUT`].
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// After this long without a commit, ingestion disconnects until its WAL is committed. A primary
@@ -90,10 +90,17 @@ impl Ingester {
         let writer = self.writer.as_ref().expect("the writer was just opened");
         // An empty append finds the end, whatever became of the previous connection's last append.
         let end_lsn = writer.append(Bytes::new()).await?;
-        let (mut connection, first_data) = self
-            .start_stream(end_lsn, SlotUse::Acquire(SlotName::Ingest(timeline)))
-            .await?;
+        let slot_use = SlotUse::Acquire(SlotName::Ingest(timeline));
+        let stream = self.start_stream(end_lsn, slot_use).await;
+        // Only an append tells a writer that it is fenced, and its successor holds the slot.
+        if stream.as_ref().is_err_and(PostgresError::is_slot_conflict)
+            && self.client.get_reader().get_commit_lsn(timeline).await? > end_lsn
+        {
+            return Err(PostgresError::Replaced(timeline));
+        }
+        let (mut connection, first_data) = stream?;
         let writer = self.writer.as_ref().expect("the writer stays open");
+        connection.reader.silence_timeout = STREAM_TIMEOUT;
         tracing::info!(%timeline, lsn = format_lsn(end_lsn), "streaming WAL");
         tokio::select! {
             biased;
@@ -112,7 +119,8 @@ impl Ingester {
         slot_use: SlotUse,
     ) -> Result<(Connection, Bytes), PostgresError> {
         let timeline = self.timeline;
-        let mut server = Server::connect(&self.primary).await?;
+        let mut server =
+            Server::from_connection(Connection::open_ingestion(&self.primary).await?).await?;
         server.source.check_timeline(timeline)?;
         if self.writer.is_none() {
             check_requirements(&mut server.connection, &self.primary).await?;

@@ -10,7 +10,7 @@ use crate::restore::write_temporary_file;
 /// Starts the path of each cached result. A restart removes such files.
 const CACHE_PREFIX: &str = "base/pgsql_tmp/pgsql_tmp_walbroker_";
 
-/// Exists if a standby with the module has started without `primary_conninfo`, which it then keeps empty.
+/// Exists if the standby has started without `primary_conninfo`.
 const NO_STREAMING_NAME: &str = "no_streaming";
 
 /// Returns whether `data_directory` belongs to a server that has been started.
@@ -19,12 +19,17 @@ pub(crate) fn has_command_line(data_directory: &Path) -> bool {
 }
 
 /// Fails if the server in `data_directory` is a standby that may stream, and so replay WAL that no
-/// quorum has. It streams only after `restore_command` has reached the end of the log.
-pub fn require_no_streaming(data_directory: &Path) -> Result<(), PostgresError> {
+/// quorum has. The first call after the server's start decides, unless a reload can change the setting,
+/// which the module prevents, and the standby `is_at_end` of the log, where it would begin to stream.
+pub fn require_no_streaming(data_directory: &Path, is_at_end: bool) -> Result<(), PostgresError> {
     let marker_path = data_directory.join(format!("{CACHE_PREFIX}{NO_STREAMING_NAME}"));
+    let has_module = || {
+        read_fixed_setting(data_directory, "shared_preload_libraries")
+            .is_some_and(|libraries| libraries.contains("walbroker"))
+    };
     if !data_directory.join("standby.signal").exists()
         || !has_command_line(data_directory)
-        || marker_path.exists()
+        || (marker_path.exists() && (!is_at_end || has_module()))
     {
         return Ok(());
     }
@@ -33,10 +38,7 @@ pub fn require_no_streaming(data_directory: &Path) -> Result<(), PostgresError> 
     if !value.is_empty() {
         return Err(PostgresError::StreamingStandby);
     }
-    let libraries = read_fixed_setting(data_directory, "shared_preload_libraries");
-    if libraries.is_some_and(|libraries| libraries.contains("walbroker")) {
-        _ = write_temporary_file(&marker_path, "");
-    }
+    _ = write_temporary_file(&marker_path, "");
     Ok(())
 }
 

@@ -284,7 +284,8 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
         let file = read_wal_file(&client, timeline, &file_name, data_directory, timeout).await?;
         // Checked last, because the setting can change while the read waits.
         if !allow_streaming && !file_name.ends_with(".history") {
-            require_no_streaming(data_directory)?;
+            let is_at_end = !matches!(file, Some(WalFile::Complete(..)));
+            require_no_streaming(data_directory, is_at_end)?;
         }
         Ok(file)
     })

@@ -3,9 +3,10 @@
 use std::fs;
 use std::process::Command;
 
+use rustix::process::{Pid, kill_process};
 use walbroker_core::{CatalogVersion, Lsn};
 use walbroker_harness::postgres::read_output;
-use walbroker_local_cluster::ChildProcess;
+use walbroker_local_cluster::{ChildProcess, Signal};
 use walbroker_postgres::format_lsn;
 use walbroker_remote_store::keys::{format_batch_key, format_segment_key};
 
@@ -229,4 +230,38 @@ async fn ingest_continues_at_a_boundary_whose_previous_segment_is_removed() {
     fixture.restart_ingest();
     fixture.insert_rows(1).await;
     assert_eq!(recover_rows(backup, "").await, "2");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn new_ingest_replaces_one_that_has_not_closed_its_connection() {
+    let mut fixture = Fixture::start().await;
+    // With this setting alone, the old WAL sender would hold the slot forever.
+    reload_settings(&mut fixture.primary, "wal_sender_timeout = 0").await;
+    let successor = fixture.build_ingest_command(&fixture.primary);
+    fixture.ingest.send_signal(Signal::STOP).unwrap();
+    let log_path = fixture.cluster.get_directory().join("successor.log");
+    let _successor = ChildProcess::spawn(successor, &log_path).unwrap();
+    fixture.insert_rows(1).await;
+    fixture.ingest.send_signal(Signal::CONT).unwrap();
+    expect_exit(&mut fixture.ingest, "fenced").await;
+    fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn ingest_reconnects_to_a_silent_primary() {
+    let fixture = Fixture::start().await;
+    let sql = "SELECT pid FROM pg_stat_replication";
+    let pid = fixture.primary.run_query(sql).await.unwrap();
+    let sender = Pid::from_raw(pid.parse().unwrap()).unwrap();
+    kill_process(sender, Signal::STOP).unwrap();
+    let read_log = || fixture.ingest.read_log_tail().unwrap();
+    wait_until("ingest disconnects", async || {
+        read_log().contains("sent nothing")
+    })
+    .await;
+    kill_process(sender, Signal::CONT).unwrap();
+    assert!(read_log().contains("sent nothing for 4s"));
+    fixture.insert_rows(1).await;
 }
