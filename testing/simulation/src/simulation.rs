@@ -38,6 +38,8 @@ pub struct SimulationSettings {
     pub trusts_tenants: bool,
     pub consumer: ConsumerSettings,
     pub replacement: ReplacementSettings,
+    /// When the operator raises the format level from the lowest to the latest. `None` starts with the latest.
+    pub format_upgrade_time: Option<Duration>,
 }
 
 impl Default for SimulationSettings {
@@ -58,6 +60,7 @@ impl Default for SimulationSettings {
                 ..ConsumerSettings::default()
             },
             replacement: ReplacementSettings::default(),
+            format_upgrade_time: None,
         }
     }
 }
@@ -82,6 +85,9 @@ impl Simulation {
             blocked_events: BTreeMap::new(),
             next_audit_time: Duration::ZERO,
         };
+        if settings.format_upgrade_time.is_none() {
+            simulation.world.upgrade_formats();
+        }
         simulation.register_nodes();
         for node in [
             &LOG_NODES[..],

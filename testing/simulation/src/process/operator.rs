@@ -1,4 +1,4 @@
-//! A client that finishes replica moves, reads random ranges back from every replica, and runs a reader.
+//! A client that finishes replica moves and upgrades, reads random ranges back from every replica, and runs a reader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use walbroker_catalog::Change;
 use walbroker_catalog::fleet::UploadBarrier;
 use walbroker_core::links::Links;
 use walbroker_core::protocol::{Read, ReplyBody, RequestBody, Response};
-use walbroker_core::{Lsn, MembershipVersion, NodeId, TimelineId};
+use walbroker_core::{FormatLevel, Lsn, MembershipVersion, NodeId, TimelineId};
 
 use super::reader::ReaderDriver;
 use super::sessions::SessionPool;
@@ -22,6 +22,15 @@ pub(crate) struct OperatorProcess {
     sessions: SessionPool,
     reader: ReaderDriver,
     barriers: BTreeMap<(TimelineId, MembershipVersion), UploadBarrier>,
+}
+
+impl World {
+    /// Raises the format level to the latest. A restored store may need that again.
+    pub(crate) fn upgrade_formats(&mut self) {
+        if self.catalog.get_format_level() < FormatLevel::LATEST {
+            assert!(self.commit_change(self.catalog.plan_format_upgrade(FormatLevel::LATEST)));
+        }
+    }
 }
 
 impl OperatorProcess {
@@ -44,6 +53,10 @@ impl OperatorProcess {
     }
 
     fn send_requests(&mut self, world: &mut World) {
+        let upgrade_time = world.settings.format_upgrade_time;
+        if upgrade_time.is_some_and(|time| world.now >= time) {
+            world.upgrade_formats();
+        }
         for spec in world.catalog.iter_timelines() {
             if let Some(replacement) = spec.membership.replacement {
                 self.links

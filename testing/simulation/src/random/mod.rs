@@ -68,6 +68,9 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     let faulty_node = (seed % 4 == 3).then_some(LOG_NODES[0]);
     let mut settings = SimulationSettings {
         is_traced,
+        format_upgrade_time: seed
+            .is_multiple_of(3)
+            .then(|| Duration::from_secs(1 + seed % 20)),
         page_memory_bytes: has_pages.then(|| draw_item(&mut rng, &PAGE_MEMORY_SIZES)),
         ..draw_settings(&mut rng, faulty_node.is_none())
     };
