@@ -17,6 +17,7 @@ mod deployment;
 mod environment;
 mod fleet_changes;
 mod foreign_reports;
+mod format_levels;
 mod gateway;
 mod guide;
 pub mod guide_code;
