@@ -9,7 +9,7 @@ use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, CatalogQuery, RemoteStore, StoreSettings};
 
-use crate::catalog::{connect_catalog_relay, connect_to_nodes, connect_version_source};
+use crate::catalog::{connect_through_store, connect_to_nodes, connect_version_source};
 use crate::progress::Reporter;
 use crate::{
     BatchWriter, ClientError, ConsumerError, LogConsumer, LogReader, LogWriter, PageReader,
@@ -27,9 +27,13 @@ pub struct ClientSettings {
     )]
     pub nodes: Vec<String>,
 
-    /// The object store that holds the catalog. It is not used if `nodes` is set.
+    /// The object store, whose catalog lists the nodes. It is not used if `nodes` is set.
     #[cfg_attr(feature = "clap", command(flatten))]
     pub store: StoreSettings,
+
+    /// Read and change the catalog in --store itself, because all nodes are stopped
+    #[cfg_attr(feature = "clap", arg(long))]
+    pub offline: bool,
 
     #[cfg_attr(feature = "clap", command(flatten))]
     pub transport: TransportSettings,
@@ -48,6 +52,7 @@ impl ClientSettings {
         Self {
             nodes: Vec::new(),
             store,
+            offline: false,
             transport: TransportSettings::default(),
             timeout: Self::DEFAULT_TIMEOUT,
         }
@@ -58,6 +63,15 @@ impl ClientSettings {
         Self {
             nodes: addresses.into_iter().map(|it| it.to_string()).collect(),
             ..Self::new(StoreSettings::default())
+        }
+    }
+
+    /// Sets `offline` unless `nodes` is set, for a caller that changes no catalog entry and must work
+    /// while no node answers. Its catalog is still compared with that of a node which does.
+    pub fn to_store_reader(&self) -> Self {
+        Self {
+            offline: self.offline || self.nodes.is_empty(),
+            ..self.clone()
         }
     }
 }
@@ -110,7 +124,8 @@ impl Client {
             accepts_outdated_listing: true,
             ..CatalogQuery::default()
         };
-        let (client, cause) = Self::connect_with_fallback(settings, query).await?;
+        let (client, cause) =
+            Self::connect_with_fallback(&settings.to_store_reader(), query).await?;
         let store_error = client.catalog.compare_with_nodes().await.err();
         Ok((client, cause.or(store_error.map(Into::into))))
     }
@@ -133,7 +148,7 @@ impl Client {
         settings: &ClientSettings,
         mut query: CatalogQuery,
     ) -> Result<(Self, Option<ClientError>), ClientError> {
-        let has_nodes = !settings.nodes.is_empty();
+        let has_nodes = !settings.offline;
         if has_nodes {
             // If no node answers, the call fails after one `settings.timeout` instead of two.
             Self::connect_without_listing(settings).await?;
@@ -147,8 +162,8 @@ impl Client {
         Ok((client, Some(cause)))
     }
 
-    /// Like [`Self::connect`], for a client that uses few of the timelines that it may see. With
-    /// `settings.nodes`, its catalog lists only those that it has used or has passed to
+    /// Like [`Self::connect`], for a client that uses few of the timelines that it may see. Without
+    /// `settings.offline`, its catalog lists only those that it has used or has passed to
     /// [`CatalogClient::look_up_timelines`].
     pub async fn connect_without_listing(settings: &ClientSettings) -> Result<Self, ClientError> {
         Self::connect_with_scope(settings, CatalogScope::All, CatalogQuery::default()).await
@@ -166,24 +181,24 @@ impl Client {
         Self::connect_with_scope(settings, CatalogScope::Timeline(timeline), query).await
     }
 
-    /// `scope` applies with a store, and `query` with nodes.
+    /// `scope` applies with `settings.offline`, and `query` otherwise.
     async fn connect_with_scope(
         settings: &ClientSettings,
         scope: CatalogScope,
         query: CatalogQuery,
     ) -> Result<Self, ClientError> {
         let (transport, timeout) = (Transport::new(&settings.transport)?, settings.timeout);
-        if !settings.nodes.is_empty() {
-            let catalog = connect_to_nodes(&transport, &settings.nodes, query, timeout).await?;
-            return Ok(Self::new(transport, catalog, timeout));
-        }
-        let store = RemoteStore::open_existing(&settings.store)?;
-        let catalog = CatalogClient::open(store, scope, None).await?;
-        connect_version_source(&catalog, &transport);
-        // The relay carries every tenant's timelines.
-        if transport.require_administrator().is_ok() {
-            connect_catalog_relay(&catalog, &transport, &settings.store, None);
-        }
+        let catalog = if settings.offline {
+            let store = RemoteStore::open_existing(&settings.store)?;
+            let catalog = CatalogClient::open(store, scope, None).await?;
+            connect_version_source(&catalog, &transport);
+            catalog
+        } else if settings.nodes.is_empty() {
+            let store = RemoteStore::open_existing(&settings.store)?;
+            connect_through_store(&transport, store, query, timeout).await?
+        } else {
+            connect_to_nodes(&transport, &settings.nodes, query, timeout).await?
+        };
         Ok(Self::new(transport, catalog, timeout))
     }
 

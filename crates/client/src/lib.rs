@@ -50,7 +50,7 @@ use self::internal::{Clock, Pacer, SessionOptions, SessionPool, reset_timer};
 /// What walbroker's own nodes share with the clients. Any release may change it.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::catalog::{ChainLink, connect_catalog_relay, identify_store, receive_update};
+    pub use crate::catalog::{ChainLink, connect_catalog_relay, receive_update};
     pub use crate::clock::{Clock, reset_timer};
     pub use crate::pacer::Pacer;
     pub use crate::segment_handover::fetch_dependency_report;

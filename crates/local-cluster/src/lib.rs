@@ -111,7 +111,12 @@ impl LocalCluster {
             directory_lock,
             settings,
         };
-        initialize_cluster(&RemoteStore::open(&cluster.get_store_settings())?).await?;
+        let store = RemoteStore::open(&cluster.get_store_settings())?;
+        initialize_cluster(&store).await?;
+        // The default store lies beside the nodes' disks, so a copy of `directory` has both.
+        if cluster.settings.store.is_none() {
+            store.adopt_with_disks().await?;
+        }
         cluster.add_initial_nodes()?;
         cluster.write_profile()?;
         Ok(cluster)
@@ -140,7 +145,7 @@ impl LocalCluster {
     fn write_profile(&self) -> anyhow::Result<()> {
         let store = self.get_store_settings();
         let profile = Profile {
-            // With the store, commands also work while the nodes are stopped.
+            // With the store, --offline works while the nodes are stopped.
             nodes: Vec::new(),
             store: store.store,
             store_endpoint: store.store_endpoint,

@@ -237,6 +237,7 @@ pub(crate) async fn open_inputs(
 ) -> anyhow::Result<StartupInputs> {
     let disk = open_existing_disk(settings).await?;
     let remote = open_store(settings, disk.is_some() && !history.has_other_settings()).await?;
+    remote.require_identity(history.get_store_id());
     let applied = (disk.as_ref()).map_or(Ok(None), |disk| {
         read_catalog_position(disk.cluster, &disk.recovery.state)
     })?;

@@ -93,7 +93,9 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
              and then give this node an empty disk"
         ))?;
     let store = RemoteStore::open_existing(&settings.store)?;
+    retry_transient(|| store.adopt_in_place()).await?;
     let catalog = retry_transient(|| store.recover_catalog(&known)).await?;
+    let store_id = retry_transient(|| store.establish_identity()).await?;
     let mut history = HistoryFile::open(&settings.data_directory, &settings.store)?;
     let generation = disk.store.get_incarnation().generation;
     if generation::is_disk_refused(&store, node, &known, &history).await? {
@@ -158,7 +160,7 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     // Last, because the node trims again as soon as it accepts the store.
     let position = catalog.get_position();
     write_cached_catalog(cache_directory, scope, catalog).await?;
-    history.save_recovery(position).await?;
+    history.save_recovery(store_id, position).await?;
     Ok(recovery)
 }
 

@@ -65,6 +65,7 @@ pub async fn run_page_server(
     set_allocator_thresholds(1 << 20, 4 << 20);
     let store = RemoteStore::open(&settings.store)?;
     store.restrict_access()?;
+    store.require_identity(None);
     let (node, role, rack) = (
         settings.fleet.id,
         NodeRole::PageServer,

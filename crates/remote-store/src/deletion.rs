@@ -25,7 +25,10 @@ impl RemoteStore {
     /// Deletes those of `keys` that exist. A transient error ends the call, and any other error is
     /// returned after the remaining keys are deleted.
     pub(crate) async fn delete_objects(&self, keys: Vec<String>) -> Result<(), StoreError> {
-        self.confirm_cluster().await?;
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.confirm_identity().await?;
         let mut deletions = stream::iter(keys)
             .map(|key| async move { self.send_delete(&key).await })
             .buffer_unordered(MAX_PARALLEL_DELETES);

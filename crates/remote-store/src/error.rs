@@ -89,8 +89,8 @@ pub enum StoreError {
         version: CatalogVersion,
     },
     #[error(
-        "the running nodes do not have version {version} of the catalog in the object store {store}, so they use another copy of it, \
-         and apply no change of this one. Check --store and --store-endpoint"
+        "the running nodes and the object store {store} differ in version {version} of the catalog, so they use another copy of it. \
+         Check --store and --store-endpoint"
     )]
     DivergedStore {
         store: String,
@@ -105,6 +105,13 @@ pub enum StoreError {
          Give this node their --store and --store-endpoint. To change the store, see \"Move to another bucket\" in docs/operations.md"
     )]
     SeparateStore { store: String },
+    #[error(
+        "the object store {store} is read-only: {reason}. Check --store and --store-endpoint. \
+         For `walbroker store adopt`, see \"Move to another bucket\" or \"Recover from a restored bucket\" in docs/operations.md"
+    )]
+    WrongIdentity { store: String, reason: String },
+    #[error("cannot adopt the object store {store}: {reason}")]
+    AdoptionRefused { store: String, reason: String },
     #[error("no other log node has found object {key} in its store")]
     Unverified { key: String },
     #[error("this node's writes are suspended: {0}")]
@@ -147,7 +154,10 @@ impl StoreError {
     pub fn is_wrong_store(&self) -> bool {
         matches!(
             self,
-            Self::WrongStore { .. } | Self::LostWrites { .. } | Self::SeparateStore { .. }
+            Self::WrongStore { .. }
+                | Self::LostWrites { .. }
+                | Self::SeparateStore { .. }
+                | Self::WrongIdentity { .. }
         )
     }
 

@@ -13,7 +13,7 @@ use crate::blocking::run_blocking;
 use crate::catalog::replace_file;
 use crate::directory::sync_ancestors;
 use crate::envelope::Envelope;
-use crate::{SavedCounter, StoreError, StoreSettings};
+use crate::{SavedCounter, StoreError, StoreId, StoreSettings};
 
 const ENVELOPE: Envelope = Envelope {
     magic: *b"WBSH",
@@ -38,14 +38,19 @@ struct Record {
     /// See [`SavedCounter`]. It is stored after `expected_segment`.
     #[serde(skip)]
     sequence_id: Option<u64>,
+    /// Stored after `sequence_id`, where version 0.5.0 ignores it.
+    #[serde(skip)]
+    store: Option<StoreId>,
 }
 
 fn decode_record(content: &[u8]) -> Result<Record, StoreError> {
     let (record, rest) = ENVELOPE.decode_prefix(FILE_NAME, content)?;
     let (expected_segment, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+    let (sequence_id, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     Ok(Record {
         expected_segment,
-        sequence_id: postcard::from_bytes(rest).unwrap_or_default(),
+        sequence_id,
+        store: postcard::from_bytes(rest).unwrap_or_default(),
         ..record
     })
 }
@@ -56,14 +61,12 @@ pub struct HistoryFile {
     path: PathBuf,
     record: Record,
     settings_hash: u64,
-    has_current_format: bool,
 }
 
 impl HistoryFile {
     /// Reads the file. A damaged one counts as absent, like any other part of a damaged disk.
     pub fn open(data_directory: &Path, settings: &StoreSettings) -> Result<Self, StoreError> {
         let path = data_directory.join(FILE_NAME);
-        let mut has_current_format = false;
         let record = match std::fs::read(&path) {
             Ok(content) => match decode_record(&content) {
                 Err(error @ StoreError::Corrupt { .. }) => {
@@ -74,10 +77,7 @@ impl HistoryFile {
                     write_counter: 0,
                     ..ENVELOPE_V1.decode_value(FILE_NAME, &content)?
                 },
-                result => {
-                    has_current_format = true;
-                    result?
-                }
+                result => result?,
             },
             Err(cause) if cause.kind() == ErrorKind::NotFound => Record::default(),
             Err(cause) if Errno::from_io_error(&cause) == Some(Errno::IO) => {
@@ -91,7 +91,6 @@ impl HistoryFile {
         Ok(Self {
             path,
             record,
-            has_current_format,
             settings_hash: xxh3_64(names.join("\n").as_bytes()),
         })
     }
@@ -99,6 +98,12 @@ impl HistoryFile {
     /// Returns whether the node last confirmed its store under another location or endpoint.
     pub fn has_other_settings(&self) -> bool {
         (self.record.settings_hash).is_some_and(|hash| hash != self.settings_hash)
+    }
+
+    /// Returns the store that the disk relies on, or `None` if it has confirmed none.
+    pub fn get_store_id(&self) -> Option<StoreId> {
+        let has_used_store = self.record.settings_hash.is_some();
+        (self.record.store).or(has_used_store.then_some(StoreId::UNASSIGNED))
     }
 
     /// Returns a write counter that the node has stored.
@@ -137,18 +142,14 @@ impl HistoryFile {
         .await
     }
 
-    /// Durably gives the file the current format version, by which version 0.3.0 refuses the disk.
-    pub async fn upgrade_format(&mut self) -> Result<(), StoreError> {
-        if self.has_current_format {
-            return Ok(());
-        }
-        self.save_record(self.record).await?;
-        self.sync_directory().await
-    }
-
-    /// Durably sets [`Self::get_saved_counter`].
-    pub async fn save_write_counter(&mut self, write_counter: u64) -> Result<(), StoreError> {
+    /// Durably sets [`Self::get_saved_counter`] and [`Self::get_store_id`].
+    pub async fn save_write_counter(
+        &mut self,
+        store: StoreId,
+        write_counter: u64,
+    ) -> Result<(), StoreError> {
         self.save_record(Record {
+            store: Some(store),
             write_counter,
             settings_hash: Some(self.settings_hash),
             sequence_id: Some(self.record.sequence_id.unwrap_or_else(rand::random)),
@@ -159,13 +160,18 @@ impl HistoryFile {
     }
 
     /// Durably ties the disk to the recovered store, which lacks the node's write counter.
-    pub async fn save_recovery(&mut self, position: CatalogPosition) -> Result<(), StoreError> {
+    pub async fn save_recovery(
+        &mut self,
+        store: StoreId,
+        position: CatalogPosition,
+    ) -> Result<(), StoreError> {
         self.save_record(Record {
             write_counter: 0,
             settings_hash: Some(self.settings_hash),
             recovered_position: Some(position),
             expected_segment: None,
             sequence_id: None,
+            store: Some(store),
         })
         .await?;
         self.sync_directory().await
@@ -181,17 +187,22 @@ impl HistoryFile {
     }
 
     async fn save_record(&mut self, record: Record) -> Result<(), StoreError> {
-        if record != self.record || !self.has_current_format {
+        if record != self.record {
             let path = self.path.clone();
             run_blocking(move || {
                 replace_file(
                     &path,
-                    &ENVELOPE.encode_value(&(record, record.expected_segment, record.sequence_id)),
+                    &ENVELOPE.encode_value(&(
+                        record,
+                        record.expected_segment,
+                        record.sequence_id,
+                        record.store,
+                    )),
                 )
                 .map_err(|cause| StoreError::Io { path, cause })
             })
             .await?;
-            (self.record, self.has_current_format) = (record, true);
+            self.record = record;
         }
         Ok(())
     }

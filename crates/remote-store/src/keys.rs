@@ -7,6 +7,8 @@ use walbroker_core::{CatalogVersion, NodeId, SegmentIndex, TimelineId};
 pub const CATALOG_PREFIX: &str = "catalog/";
 /// The prefix of the page servers' objects and manifests.
 pub const CHECKPOINTS_PREFIX: &str = "checkpoints/";
+/// The prefix of the objects that tell the store from its copies. Whoever may read the catalog can check them.
+pub(crate) const IDENTITY_PREFIX: &str = "catalog/identity/";
 /// Only version 0.3.0 writes below it.
 pub(crate) const MARKS_PREFIX: &str = "marks/";
 /// The prefix of the objects that test the store.

@@ -19,6 +19,7 @@
 //! ```
 
 mod absence;
+mod adoption;
 mod blocking;
 mod catalog;
 pub mod checkpoints;
@@ -35,6 +36,7 @@ mod envelope;
 mod error;
 mod garbage;
 mod history_file;
+mod identity;
 pub mod keys;
 #[cfg(test)]
 mod mock_store;
@@ -54,12 +56,12 @@ mod tail_index;
 mod tails;
 mod write_counter;
 
+pub use adoption::AdoptionSource;
 pub use blocking::{ENCODED_TIMELINE_BYTES, MAX_INLINE_TIMELINES, run_work};
 pub use catalog::{
     CatalogClient, CatalogCommitters, CatalogFollower, CatalogNodes, CatalogQuery,
-    CatalogVersionSource, CommitOutcome, ForwardingError, MAX_CHANGES_PER_COMMIT, decode_batch,
-    encode_batch, encode_batch_for_reader, initialize_cluster, read_cached_catalog,
-    write_cached_catalog,
+    CatalogVersionSource, CommitOutcome, MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch,
+    encode_batch_for_reader, initialize_cluster, read_cached_catalog, write_cached_catalog,
 };
 pub use connections::get_max_request_count;
 pub use detached_files::{DetachedFile, DetachedFiles};
@@ -67,6 +69,7 @@ pub use digest_file::{DigestFile, DigestMatch, DigestSet};
 pub use digests::ObjectReference;
 pub use error::StoreError;
 pub use history_file::HistoryFile;
+pub use identity::StoreId;
 pub use permissions::{make_directory_private, make_path_private};
 pub use retry::retry_transient;
 pub use segment_gaps::{read_incomplete_timelines, write_incomplete_timelines};

@@ -62,6 +62,15 @@ impl StoreSettings {
         }
     }
 
+    /// Returns the location and endpoint in a normalized spelling. It resolves a directory's path.
+    pub fn format_name(&self) -> String {
+        let location = self.store.as_deref().unwrap_or_default();
+        let directory = std::fs::canonicalize(location).map(|path| path.display().to_string());
+        let location = directory.as_deref().unwrap_or(location);
+        let parts = [Some(location), self.store_endpoint.as_deref()].into_iter();
+        Vec::from_iter(parts.flatten().map(|part| part.trim_end_matches('/'))).join(" at ")
+    }
+
     pub(crate) fn get_timeout(&self) -> Result<Duration, StoreError> {
         let timeout = self.store_timeout.unwrap_or(DEFAULT_TIMEOUT);
         if timeout.is_zero() || timeout > 2 * DEFAULT_TIMEOUT {

@@ -30,6 +30,7 @@ use crate::checkpoints::PageListBudget;
 use crate::connections::ConnectionPools;
 use crate::directory::list_files;
 use crate::directory_threads::DirectoryThreads;
+use crate::identity::IdentityState;
 use crate::keys::PROBES_PREFIX;
 use crate::pending_uploads::PendingUploads;
 use crate::permissions::put_file;
@@ -66,6 +67,8 @@ pub(crate) struct ObjectPart {
     pub(crate) data: Bytes,
     pub(crate) object_bytes: u64,
     pub(crate) attributes: Attributes,
+    pub(crate) modified_seconds: i64,
+    pub(crate) version: Option<String>,
 }
 
 /// A handle to the object store. Clones share their connections.
@@ -81,6 +84,8 @@ struct Shared {
     pools: ConnectionPools,
     budgets: RequestBudgets,
     location: String,
+    settings: StoreSettings,
+    identity: IdentityState,
     /// `None` for S3.
     directory: Option<PathBuf>,
     directory_threads: Option<DirectoryThreads>,
@@ -146,6 +151,8 @@ impl RemoteStore {
             pools,
             budgets: RequestBudgets::new(),
             location,
+            settings: settings.clone(),
+            identity: IdentityState::default(),
             directory_threads: directory.clone().map(start_threads).transpose()?,
             directory,
             timeout,
@@ -179,6 +186,16 @@ impl RemoteStore {
     /// Returns the directory or `s3://` URL of the store.
     pub fn get_location(&self) -> &str {
         &self.shared.location
+    }
+
+    /// See [`StoreSettings::format_name`].
+    pub async fn resolve_name(&self) -> String {
+        let settings = self.shared.settings.clone();
+        run_blocking(move || settings.format_name()).await
+    }
+
+    pub(crate) fn get_identity_state(&self) -> &IdentityState {
+        &self.shared.identity
     }
 
     /// Returns `None` for S3.
@@ -232,8 +249,16 @@ impl RemoteStore {
         });
     }
 
-    /// Enforces [`Self::expect_position`]. It needs no write access.
+    /// Enforces [`Self::expect_position`] and [`Self::require_identity`]. It needs no write access.
     pub(crate) async fn confirm_cluster(&self) -> Result<(), StoreError> {
+        self.confirm_positions().await?;
+        if self.is_identity_check_pending() {
+            self.check_identity().await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn confirm_positions(&self) -> Result<(), StoreError> {
         let positions = self.shared.expected_positions.lock().clone();
         if !positions.is_empty() {
             try_join_all(
@@ -251,8 +276,15 @@ impl RemoteStore {
     pub(crate) async fn validate_store(&self) -> Result<(), StoreError> {
         self.shared.suspension.require_inactive()?;
         let validation = self.shared.validation.get_or_try_init(|| async {
-            self.confirm_cluster().await?;
-            self.check_conditional_writes().await
+            self.confirm_positions().await?;
+            // The probes must not write to a copy, and a new identity needs conditional writes.
+            let has_identity =
+                self.find_store_id().is_some() || self.check_identity().await?.is_some();
+            self.check_conditional_writes().await?;
+            if !has_identity {
+                self.establish_identity().await?;
+            }
+            Ok::<_, StoreError>(())
         });
         // Callers queue on the cell, so each needs a timeout of its own.
         let timeout = self.shared.timeout;
@@ -416,6 +448,8 @@ impl RemoteStore {
         Ok(ObjectPart {
             object_bytes: reply.meta.size,
             attributes: reply.attributes.clone(),
+            modified_seconds: reply.meta.last_modified.timestamp(),
+            version: reply.meta.version.clone(),
             data: self.await_request(key, byte_count, reply.bytes()).await?,
         })
     }

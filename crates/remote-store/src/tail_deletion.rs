@@ -65,7 +65,10 @@ impl CatalogClient {
     ) -> Result<(), StoreError> {
         let (store, intent_key) = (self.get_store(), format_intent_key(node, intent));
         let position = self.get_catalog().get_position();
-        store.check_catalog_position(position).await?;
+        tokio::try_join!(
+            store.check_catalog_position(position),
+            store.confirm_identity()
+        )?;
         store
             .create_object(&intent_key, Bytes::from_static(b"delete"))
             .await?;

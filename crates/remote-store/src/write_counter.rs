@@ -7,9 +7,10 @@ use walbroker_core::NodeId;
 use walbroker_core::store_verification::COUNTER_SLOT_COUNT;
 
 use crate::envelope::Envelope;
-use crate::keys::PROBES_PREFIX;
 use crate::retry::retry_corrupt_read;
 use crate::{ObjectReference, RemoteStore, StoreError};
+
+pub(crate) const COUNTERS_PREFIX: &str = "probes/counters/";
 
 /// The body is the counter and a random nonce, which tells the write from that of a cloned node.
 /// An optional [`SavedCounter`] follows, which version 0.4.0 omits and ignores.
@@ -31,7 +32,7 @@ pub struct SavedCounter {
 
 fn format_counter_key(node: NodeId, counter: u64) -> String {
     let slot = counter % COUNTER_SLOT_COUNT;
-    format!("{PROBES_PREFIX}counters/{node}-{slot}")
+    format!("{COUNTERS_PREFIX}{node}-{slot}")
 }
 
 impl RemoteStore {
@@ -110,7 +111,7 @@ impl RemoteStore {
     /// Returns whether `key` is still missing once the store has returned a new object beside it.
     /// A restored store does return that object, while false 404s for the prefix deny it too.
     async fn probe_counter_absence(&self, node: NodeId, key: &str) -> Result<bool, StoreError> {
-        let probe_key = format!("{PROBES_PREFIX}counters/{node}-probe");
+        let probe_key = format!("{COUNTERS_PREFIX}{node}-probe");
         // A store that refuses writes may be a restored one too.
         if (self
             .send_put(&probe_key, "probe".into(), PutOptions::default())

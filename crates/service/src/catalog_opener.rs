@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use walbroker_client::internal::identify_store;
 use walbroker_health::{FleetHealth, NodeReport};
 use walbroker_proto::v1::GetFleetHealthRequest;
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
@@ -51,7 +50,7 @@ impl CatalogOpener {
     }
 
     async fn is_store_in_use(&self) -> bool {
-        let hash = NodeReport::hash_store_name(&identify_store(&self.store));
+        let hash = NodeReport::hash_store_name(&self.store.format_name());
         let answers = join_all(self.brokers.iter().map(|it| self.query_broker(it, hash))).await;
         (answers.iter().flatten()).any(|health| health.store_name_hashes.contains(&hash))
     }

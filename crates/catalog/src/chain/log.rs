@@ -232,13 +232,6 @@ impl ChainLog {
         }
     }
 
-    pub(super) fn replace_head(&mut self, head: Arc<Catalog>) {
-        if self.is_client() && head.get_version() > self.head.get_version() {
-            self.recent.clear();
-            (self.head, self.recent_byte_count) = (head, 0);
-        }
-    }
-
     fn is_client(&self) -> bool {
         self.node.or(self.restarted_node).is_none()
     }

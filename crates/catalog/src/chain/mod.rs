@@ -168,13 +168,6 @@ impl CatalogChain {
         self.log.get_head()
     }
 
-    /// Makes a client continue from `head`, a later version of a recovered chain. A node ignores it,
-    /// because its disk must take part in the recovery.
-    pub fn replace_head(&mut self, head: Arc<Catalog>) {
-        self.log.replace_head(head);
-        self.reader.request_refresh();
-    }
-
     /// Returns the id of a recent batch.
     pub fn find_batch_id(&self, version: CatalogVersion) -> Option<BatchId> {
         self.log.find_batch_id(version)

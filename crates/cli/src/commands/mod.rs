@@ -18,6 +18,7 @@ mod postgres;
 mod scenario;
 mod status;
 mod store;
+mod store_adoption;
 mod store_dependencies;
 mod store_recovery;
 mod timeline;
@@ -58,7 +59,7 @@ pub(crate) enum Command {
     Node(fleet::NodeCommand),
     /// Even out the replicas over the active log nodes. Repeat it to resume
     Rebalance(fleet::MoveArguments),
-    /// Check an object store
+    /// Check or adopt an object store
     #[command(subcommand)]
     Store(store::Command),
     /// Measure one component

@@ -250,6 +250,8 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
         prefetch,
         client: settings,
     } = arguments;
+    // A recovery must work from the bucket alone.
+    let settings = settings.to_store_reader();
     // An unwinding panic would exit with 101, which PostgreSQL takes for a missing file.
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -17,6 +17,7 @@ use walbroker_remote_store::checkpoints::ShardView;
 use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError};
 
+use super::store_adoption;
 use super::store_dependencies::{Positions, query_dependencies, query_positions};
 use crate::output::{format_count, write_output};
 
@@ -31,7 +32,9 @@ const MAX_TAIL_ROUND_COUNT: usize = 5;
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Check that a store holds every segment, tail object and checkpoint on which the log nodes rely
-    Verify(Arguments),
+    Verify(Box<Arguments>),
+    /// Make a copy or a restored backup the store of a stopped cluster. Repeat it to resume
+    Adopt(Box<store_adoption::Arguments>),
 }
 
 #[derive(clap::Args)]
@@ -53,10 +56,17 @@ struct StoreCheck {
     timeline_problems: RefCell<Vec<(TimelineId, String)>>,
 }
 
-pub(crate) async fn run_command(Command::Verify(arguments): Command) -> anyhow::Result<()> {
+pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Verify(arguments) => verify_store(*arguments).await,
+        Command::Adopt(arguments) => store_adoption::run_command(*arguments).await,
+    }
+}
+
+async fn verify_store(arguments: Arguments) -> anyhow::Result<()> {
     let check = StoreCheck {
         store: RemoteStore::open_existing(&arguments.client.store)?,
-        client: Client::connect(&arguments.client).await?,
+        client: Client::connect(&arguments.client.to_store_reader()).await?,
         arguments,
         problem_count: Cell::default(),
         timeline_problems: RefCell::default(),

@@ -4,6 +4,7 @@ mod calls;
 mod link;
 mod lookups;
 mod relay;
+mod store_route;
 mod versions;
 mod watch;
 
@@ -13,9 +14,9 @@ use walbroker_catalog::Catalog;
 
 pub use self::link::{ChainLink, receive_update};
 pub(crate) use self::lookups::TimelineLookups;
-pub use self::relay::{connect_catalog_relay, identify_store};
+pub use self::relay::connect_catalog_relay;
 pub(crate) use self::versions::connect_version_source;
-pub(crate) use self::watch::connect_to_nodes;
+pub(crate) use self::watch::{connect_through_store, connect_to_nodes};
 
 /// Waits for a catalog that satisfies `condition`. Never completes once `catalog` is final, so a
 /// client with a fixed catalog keeps its sessions and requests.

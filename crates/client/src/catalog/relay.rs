@@ -1,4 +1,4 @@
-//! Connects a process that has the store to the nodes, which relay batches and share commits.
+//! Connects a node to the other nodes, which relay batches and share commits.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -9,16 +9,15 @@ use futures::future::{BoxFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use walbroker_catalog::{Catalog, Proposal, RELAY_RING_COUNT};
-use walbroker_core::{Backoff, CatalogVersion, NodeId};
+use walbroker_core::{Backoff, NodeId};
 use walbroker_proto::Transport;
 use walbroker_proto::catalog::MAX_BULK_BYTES;
 use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
 use walbroker_remote_store::{
-    CatalogClient, CatalogCommitters, CatalogFollower, CommitOutcome, ForwardingError,
-    StoreSettings,
+    CatalogClient, CatalogCommitters, CatalogFollower, CommitOutcome, StoreSettings,
 };
 
-use super::calls::{NodeCaller, Target, is_refusal};
+use super::calls::{NodeCaller, Target};
 use super::link::{ChainLink, SILENCE_TIMEOUT, receive_update};
 
 /// How long a committer that has accepted a proposal may take, before the next one is asked.
@@ -29,51 +28,35 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 const SUBSTITUTE_DURATION: Duration = Duration::from_secs(60);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), MAX_RECONNECT_DELAY);
-/// A client's second link covers the time in which its first node is frozen.
-const CLIENT_RING_COUNT: usize = 2;
-
-/// Returns a name that differs between a store and its copies, whose catalogs list the same nodes.
-pub fn identify_store(settings: &StoreSettings) -> String {
-    let location = settings.store.as_deref().unwrap_or_default();
-    let directory = std::fs::canonicalize(location).map(|path| path.display().to_string());
-    let location = directory.as_deref().unwrap_or(location);
-    let endpoint = (settings.store_endpoint.iter()).map(|url| url.trim_end_matches('/'));
-    let parts: Vec<_> = [location.trim_end_matches('/')]
-        .into_iter()
-        .chain(endpoint)
-        .collect();
-    parts.join(" at ")
-}
 
 /// Makes `catalog`, which was opened on `store`, follow and commit through the nodes. The store
-/// remains its fallback. `node` is `None` for an administrator.
+/// remains its fallback.
 pub fn connect_catalog_relay(
     catalog: &CatalogClient,
     transport: &Transport,
     store: &StoreSettings,
-    node: Option<NodeId>,
+    node: NodeId,
 ) {
     let Some(follower) = catalog.find_follower().cloned() else {
         return;
     };
     let committers = Committers {
         caller: NodeCaller::new(transport.clone()),
-        store: identify_store(store),
+        store: store.format_name(),
     };
     follower.set_committers(Box::new(committers), node);
     let relay = Relay {
         follower,
         transport: transport.clone(),
-        store: identify_store(store),
-        node: node.unwrap_or_else(|| NodeId(rand::random())),
+        store: store.format_name(),
+        node,
         has_warned: AtomicBool::new(false),
     };
-    let ring_count = node.map_or(CLIENT_RING_COUNT, |_| RELAY_RING_COUNT);
     tokio::spawn(async move {
         tokio::select! {
             () = relay.follower.wait_until_unused() => {}
             () = relay.link_to_verifiers() => {}
-            _ = join_all((0..ring_count).map(|ring| relay.run_ring(ring))) => {}
+            _ = join_all((0..RELAY_RING_COUNT).map(|ring| relay.run_ring(ring))) => {}
         }
     });
 }
@@ -83,50 +66,23 @@ struct Committers {
     store: String,
 }
 
-impl Committers {
-    /// An empty `store` selects that of the nodes.
-    async fn send_proposal(
-        &self,
-        catalog: &Catalog,
-        store: &str,
-        proposal: &Proposal,
-    ) -> Result<CommitOutcome, Status> {
-        let targets = Vec::from_iter(catalog.list_committers().into_iter().map(Target::from));
-        let destination = (catalog.get_cluster_id(), store);
-        (self.caller)
-            .send_proposal(&targets, destination, proposal, RESULT_TIMEOUT)
-            .await
-    }
-}
-
 impl CatalogCommitters for Committers {
     fn forward_proposal<'a>(
         &'a self,
         catalog: &'a Catalog,
         proposal: &'a Proposal,
-    ) -> BoxFuture<'a, Result<CommitOutcome, ForwardingError>> {
+    ) -> BoxFuture<'a, Option<CommitOutcome>> {
         Box::pin(async move {
-            let result = self.send_proposal(catalog, &self.store, proposal).await;
-            result.map_err(|status| {
-                tracing::debug!(cause = status.message(), "committing directly");
-                match status.code() {
-                    tonic::Code::NotFound => ForwardingError::OtherStoreName,
-                    _ if is_refusal(&status) => ForwardingError::Refused,
-                    _ => ForwardingError::Unavailable,
-                }
-            })
-        })
-    }
-
-    fn commit_probe<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogVersion>> {
-        let probe = Proposal {
-            id: rand::random(),
-            base_version: catalog.get_version(),
-            ..Proposal::default()
-        };
-        Box::pin(async move {
-            let outcome = self.send_proposal(catalog, "", &probe).await.ok()?;
-            Some(outcome.get_version())
+            let targets = Vec::from_iter(catalog.list_committers().into_iter().map(Target::from));
+            let destination = (catalog.get_cluster_id(), self.store.as_str());
+            let call = self
+                .caller
+                .send_proposal(&targets, destination, proposal, RESULT_TIMEOUT);
+            call.await
+                .inspect_err(|status| {
+                    tracing::debug!(cause = status.message(), "committing directly")
+                })
+                .ok()
         })
     }
 }

@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
+use futures::stream;
 use rand::seq::SliceRandom;
-use tokio::time::timeout;
 use tonic::Status;
 use tonic::transport::Channel;
 use walbroker_catalog::{Catalog, CatalogPosition, NodeState};
@@ -21,8 +19,6 @@ use super::calls::{NodeCaller, Target, decode_node_batch};
 
 /// Bounds the delay of an answer while all nodes are down.
 const MAX_TARGET_COUNT: usize = 5;
-/// How long a node may take to read and verify the end of its chain.
-const STORE_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Makes the listings and negative lookups of `catalog` wait for the version of a node.
 pub(crate) fn connect_version_source(catalog: &CatalogClient, transport: &Transport) {
@@ -34,35 +30,12 @@ pub(crate) fn connect_version_source(catalog: &CatalogClient, transport: &Transp
 impl CatalogVersionSource for NodeCaller {
     fn find_position<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogPosition>> {
         let targets = select_targets(catalog);
-        let start_call = move |channel| request_position(channel, catalog, false);
+        let start_call = move |channel| request_position(channel, catalog);
         Box::pin(async move {
             let result = self
                 .call_first_node(&targets, Duration::ZERO, start_call)
                 .await;
             result.ok().map(|(_, position)| position)
-        })
-    }
-
-    fn find_latest_position<'a>(
-        &'a self,
-        catalog: &'a Catalog,
-    ) -> BoxFuture<'a, Option<CatalogPosition>> {
-        let start_call = |target| async move {
-            let call = request_position(self.get_channel(&target).ok()?, catalog, true);
-            timeout(STORE_READ_TIMEOUT, call).await.ok()?.ok()
-        };
-        let mut calls =
-            FuturesUnordered::from_iter(select_targets(catalog).into_iter().map(start_call));
-        Box::pin(async move {
-            let mut earlier_position = None;
-            while let Some(result) = calls.next().await {
-                match result {
-                    Some(position) if position.version >= catalog.get_version() => return result,
-                    // Only this node's store may be a copy.
-                    _ => earlier_position = earlier_position.or(result),
-                }
-            }
-            earlier_position
         })
     }
 }
@@ -77,38 +50,24 @@ fn select_targets(catalog: &Catalog) -> Vec<Target> {
     targets
 }
 
-/// With `needs_latest`, it returns a version below that of `catalog` only after the node has read its store.
-async fn request_position(
-    channel: Channel,
-    catalog: &Catalog,
-    needs_latest: bool,
-) -> Result<CatalogPosition, Status> {
+async fn request_position(channel: Channel, catalog: &Catalog) -> Result<CatalogPosition, Status> {
     let request = WatchCatalogRequest {
         sequence: 1,
         use_stored_format: true,
-        needs_latest,
         ..WatchCatalogRequest::default()
     };
     let response = GrpcClient::new(channel)
         .watch_catalog(stream::iter([request]))
         .await?;
     let (mut updates, cluster) = (response.into_inner(), catalog.get_cluster_id());
-    loop {
-        let update = (updates.message().await?)
-            .filter(|update| update.cluster == cluster.to_string())
-            .ok_or_else(|| Status::unavailable("the node has no catalog of this cluster"))?;
-        let version = CatalogVersion(update.version);
-        if !needs_latest || version >= catalog.get_version() || update.answered_sequence > 0 {
-            let batch_id = decode_node_batch(update.batch).await?.id;
-            return Ok(CatalogPosition {
-                cluster,
-                version,
-                batch_id,
-            });
-        } else if update.failed_sequence > 0 {
-            return Err(Status::unavailable(update.failure));
-        }
-    }
+    let update = (updates.message().await?)
+        .filter(|update| update.cluster == cluster.to_string())
+        .ok_or_else(|| Status::unavailable("the node has no catalog of this cluster"))?;
+    Ok(CatalogPosition {
+        cluster,
+        version: CatalogVersion(update.version),
+        batch_id: decode_node_batch(update.batch).await?.id,
+    })
 }
 
 /// Asks up to `target_count` log nodes for a version above that of `catalog`, which is from the node at
@@ -126,7 +85,7 @@ pub(super) async fn find_later_version(
     nodes.sort_by_key(|spec| source.is_some_and(|source| source.rack == spec.rack));
     let mut targets = Vec::from_iter(nodes.into_iter().take(target_count).map(Target::from));
     let start_call = |channel| async move {
-        Some(request_position(channel, catalog, false).await?.version)
+        Some(request_position(channel, catalog).await?.version)
             .filter(|&version| version > catalog.get_version())
             .ok_or_else(|| Status::unavailable("the node has no later catalog version"))
     };

@@ -1,4 +1,4 @@
-//! The catalog of a client that has only node addresses.
+//! The catalog of a client that follows and changes it through the nodes.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, Streaming};
-use walbroker_catalog::{Catalog, Proposal};
+use walbroker_catalog::{Catalog, CatalogPosition, Proposal};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{Backoff, CatalogVersion, FormatLevel};
 use walbroker_proto::Transport;
@@ -22,11 +22,12 @@ use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_WATCHED_TIMELINES};
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
 use walbroker_remote_store::{
-    CatalogClient, CatalogNodes, CatalogQuery, CommitOutcome, ENCODED_TIMELINE_BYTES, StoreError,
-    run_work,
+    CatalogClient, CatalogNodes, CatalogQuery, CommitOutcome, ENCODED_TIMELINE_BYTES, RemoteStore,
+    StoreError, run_work,
 };
 
 use super::calls::{NodeCaller, Target, decode_node_batch, is_refusal};
+use super::store_route::StoreRoute;
 use super::versions::find_later_version;
 use crate::ClientError;
 
@@ -56,14 +57,67 @@ pub(crate) async fn connect_to_nodes(
         let target = Target { address, identity };
         target.create_channel(transport).map(|_| target)
     };
-    let (catalog, receiver) = watch::channel(Arc::default());
+    let seeds = addresses
+        .iter()
+        .map(create_target)
+        .collect::<Result<_, _>>()?;
+    let (client, answer) = start_watcher(
+        transport,
+        seeds,
+        None,
+        Catalog::default(),
+        first_query,
+        timeout,
+    );
+    answer.await?;
+    Ok(client)
+}
+
+/// Connects to the log nodes that the catalog in `store` lists.
+pub(crate) async fn connect_through_store(
+    transport: &Transport,
+    store: RemoteStore,
+    first_query: CatalogQuery,
+    timeout: Duration,
+) -> Result<CatalogClient, StoreError> {
+    let (route, catalog) = StoreRoute::open(store).await?;
+    // A cluster without nodes has no timeline either.
+    let is_new = catalog.iter_nodes().next().is_none();
+    let catalog = if is_new { catalog } else { Catalog::default() };
+    let (client, answer) = start_watcher(
+        transport,
+        Vec::new(),
+        Some(route),
+        catalog,
+        first_query,
+        timeout,
+    );
+    if !is_new {
+        answer.await.map_err(|error| match error {
+            StoreError::CatalogUnavailable(cause) => StoreError::CatalogUnavailable(format!(
+                "{cause}. If all nodes are stopped, pass --offline"
+            )),
+            error => error,
+        })?;
+    }
+    Ok(client)
+}
+
+/// Also returns the answer to `first_query`.
+fn start_watcher(
+    transport: &Transport,
+    seeds: Vec<Target>,
+    route: Option<StoreRoute>,
+    catalog: Catalog,
+    first_query: CatalogQuery,
+    timeout: Duration,
+) -> (CatalogClient, BoxFuture<'static, Result<(), StoreError>>) {
+    let (catalog, receiver) = watch::channel(Arc::new(catalog));
     let (queries, query_receiver) = mpsc::unbounded_channel();
     let shared = Arc::new(Shared {
         caller: NodeCaller::new(transport.clone()),
-        seeds: addresses
-            .iter()
-            .map(create_target)
-            .collect::<Result<_, _>>()?,
+        seeds,
+        route,
         catalog,
         queries,
         timeout,
@@ -83,18 +137,21 @@ pub(crate) async fn connect_to_nodes(
         has_all_timelines: false,
     };
     tokio::spawn(async move {
+        let is_connected = || shared.current_node.lock().is_some();
+        let reloads = (shared.route.as_ref()).map(|route| route.reload_addresses(is_connected));
         tokio::select! {
             () = shared.catalog.closed() => {}
+            Some(()) = OptionFuture::from(reloads) => {}
             () = watcher.run_watches() => {}
         }
     });
-    answer.await?;
-    Ok(CatalogClient::from_nodes(Arc::new(nodes), receiver))
+    (CatalogClient::from_nodes(Arc::new(nodes), receiver), answer)
 }
 
 struct Shared {
     caller: NodeCaller,
     seeds: Vec<Target>,
+    route: Option<StoreRoute>,
     catalog: watch::Sender<Arc<Catalog>>,
     /// Each query has a caller or is merged with an earlier one, which bounds the queue.
     queries: mpsc::UnboundedSender<(CatalogQuery, Reply)>,
@@ -113,6 +170,7 @@ impl Shared {
         let catalog = self.catalog.borrow().clone();
         let log_nodes = catalog.iter_active_nodes(NodeRole::LogNode);
         let mut targets = self.seeds.clone();
+        targets.extend(self.route.iter().flat_map(StoreRoute::get_log_nodes));
         targets.extend(log_nodes.map(Target::from));
         order_targets(&mut targets, &self.failed_addresses.lock());
         if let Some(current) = self.current_node.lock().clone() {
@@ -176,32 +234,81 @@ impl CatalogNodes for Nodes {
         self.0.is_listing_confirmed.load(Ordering::Relaxed)
     }
 
+    fn find_store(&self) -> Option<&RemoteStore> {
+        self.0.route.as_ref().map(|route| &route.store)
+    }
+
     fn submit_proposal<'a>(
         &'a self,
         proposal: &'a Proposal,
     ) -> BoxFuture<'a, Result<CommitOutcome, StoreError>> {
-        Box::pin(async move {
-            let (shared, start_time, mut backoff) = (&self.0, Instant::now(), RETRY_BACKOFF);
-            let destination = (shared.catalog.borrow().get_cluster_id(), "");
-            let mut targets = shared.list_targets();
-            loop {
-                // A few at a time, so that the timeout is checked.
-                let count = targets.len().min(3);
-                let result = (shared.caller)
-                    .send_proposal(&targets[..count], destination, proposal, RESULT_TIMEOUT)
-                    .await;
-                match result {
-                    Ok(outcome) => return Ok(outcome),
-                    Err(status) if is_refusal(&status) => return Err(convert_refusal(&status)),
-                    Err(status) if start_time.elapsed() >= shared.timeout => {
-                        let cause = format!("{}; the change may still apply", status.message());
-                        return Err(shared.build_timeout_error(&cause));
-                    }
-                    Err(_) => targets.rotate_left(count),
+        Box::pin(self.send_until_answered(proposal, self.0.route.as_ref()))
+    }
+}
+
+impl Nodes {
+    /// With `route`, only nodes that use its store accept `proposal`.
+    async fn send_until_answered(
+        &self,
+        proposal: &Proposal,
+        route: Option<&StoreRoute>,
+    ) -> Result<CommitOutcome, StoreError> {
+        let (shared, start_time, mut backoff) = (&self.0, Instant::now(), RETRY_BACKOFF);
+        let mut failure_count = 0;
+        loop {
+            let catalog = shared.catalog.borrow().clone();
+            // A node that gets a store name commits by itself, so all clients must prefer the same one.
+            let committers = catalog
+                .list_committers()
+                .into_iter()
+                .filter(|_| route.is_some());
+            let mut targets = Vec::from_iter(committers.map(Target::from));
+            // A few at a time, so that the timeout is checked.
+            let max_count = targets.len().max(3);
+            let mut other_targets = shared.list_targets();
+            other_targets.retain(|target| !targets.contains(target));
+            targets.extend(other_targets);
+            let (count, offset) = (
+                targets.len().min(max_count),
+                failure_count % targets.len().max(1),
+            );
+            targets.rotate_left(offset);
+            let store = route.map_or("", StoreRoute::get_required_name);
+            let destination = (catalog.get_cluster_id(), store);
+            let result = (shared.caller)
+                .send_proposal(&targets[..count], destination, proposal, RESULT_TIMEOUT)
+                .await;
+            match (result, route) {
+                (Ok(outcome), _) => return Ok(outcome),
+                (Err(status), _) if is_refusal(&status) => return Err(convert_refusal(&status)),
+                (Err(status), Some(route)) if route.needs_probe(&status) => {
+                    route
+                        .confirm_probe(Box::pin(self.commit_probe()).await?)
+                        .await?
                 }
-                sleep(backoff.next_delay()).await;
+                (Err(status), _) if start_time.elapsed() >= shared.timeout => {
+                    let cause = format!("{}; the change may still apply", status.message());
+                    return Err(shared.build_timeout_error(&cause));
+                }
+                (Err(_), _) => failure_count += count,
             }
-        })
+            sleep(backoff.next_delay()).await;
+        }
+    }
+
+    /// Has the nodes commit a proposal without changes, for which they store a batch as for any other.
+    async fn commit_probe(&self) -> Result<CatalogPosition, StoreError> {
+        let probe = Proposal {
+            id: rand::random(),
+            base_version: self.0.catalog.borrow().get_version(),
+            ..Proposal::default()
+        };
+        let query = CatalogQuery {
+            min_version: self.send_until_answered(&probe, None).await?.get_version(),
+            ..CatalogQuery::default()
+        };
+        self.send_query(query).await?;
+        Ok(self.0.catalog.borrow().get_position())
     }
 }
 
@@ -458,8 +565,9 @@ impl Watcher {
         let batch = decode_node_batch(update.batch).await?;
         let previous = self.shared.catalog.borrow().clone();
         let is_first = catalog.is_none();
-        // Only the first node may choose the cluster.
+        // Only the store or the first node may choose the cluster.
         let cluster = (previous.get_version().0 > 0).then(|| previous.get_cluster_id());
+        let cluster = cluster.or(self.shared.route.as_ref().map(|route| route.cluster));
         let mut next = catalog
             .take()
             .unwrap_or_else(|| Catalog::new(cluster.unwrap_or(batch.cluster)));

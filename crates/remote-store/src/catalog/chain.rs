@@ -135,7 +135,7 @@ impl RemoteStore {
     }
 
     /// Reads the current catalog from the latest snapshot and the batches after it.
-    pub(crate) async fn load_catalog(&self, scope: CatalogScope) -> Result<Catalog, StoreError> {
+    pub async fn load_catalog(&self, scope: CatalogScope) -> Result<Catalog, StoreError> {
         let mut batches = Vec::from_iter(self.read_latest_snapshot().await?);
         let version = batches
             .first()
@@ -176,10 +176,11 @@ impl RemoteStore {
             .buffered(MAX_PARALLEL_READS as usize)
             .map_ok(|stored| Arc::unwrap_or_clone(stored.batch))
             .try_collect();
-        let (batches, archived_timelines, ()) = tokio::try_join!(
+        let (batches, archived_timelines, (), ()) = tokio::try_join!(
             batches,
             self.find_archived_timelines(catalog, timelines),
-            self.check_catalog_position(catalog.get_position())
+            self.check_catalog_position(catalog.get_position()),
+            self.confirm_identity()
         )?;
         Ok(CommitInputs {
             batches,
@@ -205,6 +206,12 @@ impl RemoteStore {
         &self,
         read: BatchRead,
     ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
+        let (result, identity) = tokio::join!(self.read_chain(read), self.confirm_identity());
+        // A copy that another fleet has adopted continues the chain with that fleet's changes.
+        result.and_then(|found| identity.map(|()| found))
+    }
+
+    async fn read_chain(&self, read: BatchRead) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
         let base_version = CatalogVersion(read.versions.start - 1);
         let check = (read.predecessor).map(|position| self.check_catalog_position(position));
         // The listing precedes the GETs, so that a new commit cannot make it contradict their 404.

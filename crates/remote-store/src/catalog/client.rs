@@ -78,7 +78,7 @@ impl CatalogClient {
         }
     }
 
-    /// Creates a client without the store. Its catalog holds only the timelines that were asked for.
+    /// Creates a client of the nodes. Its catalog holds only the timelines that were asked for.
     pub fn from_nodes(
         nodes: Arc<dyn CatalogNodes>,
         receiver: watch::Receiver<Arc<Catalog>>,
@@ -97,7 +97,10 @@ impl CatalogClient {
 
     /// Returns the store that holds the catalog, unless the client has only the nodes.
     pub fn find_store(&self) -> Option<&RemoteStore> {
-        self.find_follower().map(|follower| &follower.store)
+        match &self.source {
+            Source::Store(follower) => Some(&follower.store),
+            Source::Nodes(nodes) => nodes.find_store(),
+        }
     }
 
     /// Returns the store that holds the catalog.
@@ -259,12 +262,6 @@ impl CatalogClient {
         for attempt_count in 1.. {
             let (changes, version) = (plan_changes(&catalog)?, catalog.get_version());
             if catalog.plan_batch(changes.clone())?.is_empty() {
-                // An earlier attempt may have written the changes to a store that the nodes do not use.
-                if let Some(follower) = self.find_follower()
-                    && !follower.get_health().has_source
-                {
-                    follower.require_head_on_nodes().await?;
-                }
                 break;
             }
             let proposal = Proposal {

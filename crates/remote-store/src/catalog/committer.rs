@@ -10,7 +10,6 @@ use walbroker_core::Backoff;
 
 use super::chain::CREATE_RETRY_DELAYS_MS;
 use super::follower::CatalogFollower;
-use super::remote::ForwardingError;
 use crate::StoreError;
 
 /// How long a commit competes with other processes.
@@ -27,32 +26,18 @@ impl CatalogFollower {
         let mut retry_delays = CREATE_RETRY_DELAYS_MS
             .into_iter()
             .map(Duration::from_millis);
-        let mut is_refused = false;
+        self.require_stopped_fleet().await?;
         for attempt_count in 1.. {
-            if let Some(committers) = self.committers.get() {
-                match committers
+            if let Some(committers) = self.committers.get()
+                && let Some(outcome) = committers
                     .forward_proposal(&self.get_head(), &proposal)
                     .await
-                {
-                    Ok(outcome) => {
-                        self.follow_outcome(&outcome).await?;
-                        return Ok(outcome);
-                    }
-                    Err(ForwardingError::Unavailable) => {}
-                    // A node's own batches are cross-checked.
-                    Err(_) if is_refused || self.get_node().is_some() => {}
-                    Err(cause) => {
-                        is_refused = true;
-                        self.check_store_after_refusal(cause).await?;
-                    }
-                }
+            {
+                self.follow_outcome(&outcome).await?;
+                return Ok(outcome);
             }
             let attempt_start = Instant::now();
             let delay = match self.attempt_commit(proposal.clone()).await {
-                // A complete copy passes the earlier check if the nodes have committed no probe.
-                Ok(Some(outcome)) if is_refused => {
-                    return self.require_head_on_nodes().await.map(|()| outcome);
-                }
                 Ok(Some(outcome)) => return Ok(outcome),
                 Ok(None) if Instant::now() > deadline => {
                     return Err(StoreError::Contention { attempt_count });

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
-use walbroker_catalog::BatchError;
 use walbroker_catalog::chain::{
     CatalogChain, ChainAction, ChainError, CommitOutcome, LinkId, LinkMessage, RequestNumber,
     StoredBatch,
@@ -139,9 +138,6 @@ impl ChainDriver {
                         let had_failed = driver.read_error.take().is_some();
                         let result = result.map_err(|error| driver.read_error = Some(error)).ok();
                         let result = driver.chain.handle_read(driver.now(), result);
-                        if let Err(ChainError::Batch(BatchError::Fork(_))) = result {
-                            driver.follower.fork_notification.notify_one();
-                        }
                         match result.map_err(|error| {
                             driver
                                 .read_error

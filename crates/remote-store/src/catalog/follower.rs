@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use walbroker_catalog::chain::{
     CatalogChain, ChainHealth, LinkId, LinkMessage, LinkPeer, RequestNumber,
@@ -57,8 +57,6 @@ pub struct CatalogFollower {
     /// Unset for a client.
     node: OnceLock<NodeId>,
     pub(super) archiver: Archiver,
-    /// Signals that the store's next batch does not follow the head.
-    pub(super) fork_notification: Notify,
     pub(super) committers: OnceLock<Box<dyn CatalogCommitters>>,
     pub(super) version_source: OnceLock<Box<dyn CatalogVersionSource>>,
 }
@@ -114,7 +112,6 @@ impl CatalogFollower {
             new_deletions: Mutex::default(),
             node: OnceLock::new(),
             archiver: Archiver::default(),
-            fork_notification: Notify::new(),
             committers: OnceLock::new(),
             version_source: OnceLock::new(),
         });
@@ -128,7 +125,6 @@ impl CatalogFollower {
                 () = background.wait_until_unused() => {}
                 () = driver.run_chain(input_receiver) => {}
                 () = background.publish_heads() => {}
-                () = background.follow_recoveries() => {}
             }
         });
         Ok((follower, receiver))
@@ -159,16 +155,14 @@ impl CatalogFollower {
         self.health.subscribe()
     }
 
-    /// Makes later commits go through `committers`. `node` is `None` for a client.
-    pub fn set_committers(&self, committers: Box<dyn CatalogCommitters>, node: Option<NodeId>) {
+    /// Makes later commits of `node` go through `committers`.
+    pub fn set_committers(&self, committers: Box<dyn CatalogCommitters>, node: NodeId) {
         self.committers.get_or_init(|| committers);
-        if let Some(node) = node {
-            self.node.get_or_init(|| node);
-            self.send_input(move |driver| driver.chain.set_node(node));
-        }
+        self.node.get_or_init(|| node);
+        self.send_input(move |driver| driver.chain.set_node(node));
     }
 
-    /// Makes a client without a relay compare the end of its store's chain with `source`.
+    /// Makes an offline client compare the end of its store's chain with `source`.
     pub fn set_version_source(&self, source: Box<dyn CatalogVersionSource>) {
         self.version_source.get_or_init(|| source);
     }
@@ -396,7 +390,9 @@ async fn check_store(store: &RemoteStore, cached: &Catalog) -> Result<(), StoreE
     };
     match validation {
         Ok(Err(
-            error @ (StoreError::WrongStore { .. } | StoreError::NoConditionalWrites { .. }),
+            error @ (StoreError::WrongStore { .. }
+            | StoreError::WrongIdentity { .. }
+            | StoreError::NoConditionalWrites { .. }),
         )) => Err(error),
         _ => Ok(()),
     }

@@ -14,7 +14,6 @@ mod format;
 mod node_comparison;
 mod operations;
 mod recovery;
-mod reload;
 mod remote;
 mod sweep_queue;
 
@@ -24,8 +23,6 @@ pub use client::CatalogClient;
 pub use follower::CatalogFollower;
 pub use format::{decode_batch, encode_batch, encode_batch_for_reader};
 pub use recovery::{read_cached_catalog, write_cached_catalog};
-pub use remote::{
-    CatalogCommitters, CatalogNodes, CatalogQuery, CatalogVersionSource, ForwardingError,
-};
+pub use remote::{CatalogCommitters, CatalogNodes, CatalogQuery, CatalogVersionSource};
 pub use walbroker_catalog::MAX_CHANGES_PER_COMMIT;
 pub use walbroker_catalog::chain::CommitOutcome;

@@ -5,45 +5,24 @@ use walbroker_catalog::chain::CommitOutcome;
 use walbroker_catalog::{Catalog, CatalogPosition, Proposal};
 use walbroker_core::{CatalogVersion, TimelineId};
 
-use crate::StoreError;
+use crate::{RemoteStore, StoreError};
 
-/// Why no committer has returned an outcome.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ForwardingError {
-    /// A committer has another store name, which may be another spelling of the same store.
-    OtherStoreName,
-    /// A committer has found the proposal invalid for its catalog.
-    Refused,
-    Unavailable,
-}
-
-/// The nodes that commit on behalf of a process that also has the store.
+/// The nodes that commit on behalf of another node.
 pub trait CatalogCommitters: Send + Sync {
-    /// Asks each committer of `catalog` at most once. After an error, the caller commits by itself,
+    /// Asks each committer of `catalog` at most once. After `None`, the caller commits by itself,
     /// which also yields the exact error of an invalid proposal.
     fn forward_proposal<'a>(
         &'a self,
         catalog: &'a Catalog,
         proposal: &'a Proposal,
-    ) -> BoxFuture<'a, Result<CommitOutcome, ForwardingError>>;
-
-    /// Has the nodes commit a proposal without changes to their store, whatever its name, and returns
-    /// their version. They store a batch for it, as for every proposal.
-    fn commit_probe<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogVersion>>;
+    ) -> BoxFuture<'a, Option<CommitOutcome>>;
 }
 
-/// The nodes, for a client that has the store. A store that denies a batch in GETs and listings
+/// The nodes, for an offline client. A store that denies a batch in GETs and listings
 /// alike cannot be told from one without it, but a node may have that batch.
 pub trait CatalogVersionSource: Send + Sync {
     /// Returns the position of some node of `catalog`, or `None` if none answers.
     fn find_position<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogPosition>>;
-
-    /// Like [`Self::find_position`], but the nodes read their store. A version below that of `catalog`
-    /// is the end of that store's chain, and means that no other node has reached `catalog` in time.
-    fn find_latest_position<'a>(
-        &'a self,
-        catalog: &'a Catalog,
-    ) -> BoxFuture<'a, Option<CatalogPosition>>;
 }
 
 /// What a client without the store waits for.
@@ -70,6 +49,9 @@ pub trait CatalogNodes: Send + Sync {
 
     /// Returns false if the node that answered the last listing could not read the store.
     fn is_listing_confirmed(&self) -> bool;
+
+    /// Returns the store in which the client has found the nodes.
+    fn find_store(&self) -> Option<&RemoteStore>;
 
     /// Tries the nodes until one returns an outcome.
     fn submit_proposal<'a>(

@@ -12,9 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
-use walbroker_client::internal::{
-    ChainLink, connect_catalog_relay, identify_store, receive_update,
-};
+use walbroker_client::internal::{ChainLink, connect_catalog_relay, receive_update};
 use walbroker_core::flow::{Account, Reservation};
 use walbroker_core::{FormatLevel, NodeId, TenantId};
 use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_REQUEST_BYTES, RequestFilter};
@@ -44,12 +42,12 @@ pub fn add_catalog_services(
     store: &StoreSettings,
     node: NodeId,
 ) -> Routes {
-    connect_catalog_relay(catalog, transport, store, Some(node));
+    connect_catalog_relay(catalog, transport, store, node);
     let follower = catalog.find_follower().expect("a node has the store");
     let service = Arc::new(CatalogService {
         follower: follower.clone(),
         transport: transport.clone(),
-        store: identify_store(store),
+        store: store.format_name(),
         encoder: Arc::default(),
         watch_permits: Mutex::default(),
         total_watch_permits: Arc::new(Semaphore::new(watch::MAX_WATCH_COUNT)),

@@ -12,7 +12,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
-use walbroker_client::internal::identify_store;
 use walbroker_core::{NodeId, SegmentIndex, TenantId, TimelineId};
 use walbroker_health::{
     Cause, Finding, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL, ReplicaDetail, ReportReceipt,
@@ -79,7 +78,7 @@ impl HealthMonitor {
             transport: context.transport.clone(),
             node: settings.id,
             process: rand::random(),
-            store_name_hash: NodeReport::hash_store_name(&identify_store(store)),
+            store_name_hash: NodeReport::hash_store_name(&store.format_name()),
             health: context.health.clone(),
             liveness: context.liveness.clone(),
             has_timed_out: Arc::default(),

@@ -55,7 +55,7 @@ pub enum LocalHistory {
     Empty,
 }
 
-/// Checks one node's store: that it holds the node's catalog, write counter and recent segments,
+/// Checks one node's store: that it has the expected identity, and holds the node's catalog, write counter and recent segments,
 /// and that another log node sees the next counter.
 pub struct StoreGuard {
     verifier: Arc<ObjectVerifier>,
@@ -390,20 +390,25 @@ impl StoreGuard {
         }
     }
 
-    /// Writes the next counter, unless the store lacks the catalog position or the last counter.
+    /// Writes the next counter, unless the store lacks its identity, the catalog position or the last counter.
     async fn advance_counter(&mut self) -> Result<ObjectReference, StoreError> {
         let (store, node) = (&self.store, self.verifier.node);
         let verified_counter = *self.verifier.verified_counter.lock();
         // A late PUT of the previous process is unlikely to hit a random slot.
         let last_counter =
             verified_counter.unwrap_or_else(|| rand::random_range(0..COUNTER_SLOT_COUNT));
+        let position = self.verifier.catalog.get_catalog().get_position();
+        // Only these two checks write nothing to a store that fails them.
+        let (position_result, identity_result) = tokio::join!(
+            store.check_catalog_position(position),
+            store.establish_identity()
+        );
+        position_result.and(identity_result)?;
         let check_last = verified_counter.map(|counter| store.check_counter(node, counter));
-        let (position_result, last_result, next_result) = tokio::join!(
-            store.check_catalog_position(self.verifier.catalog.get_catalog().get_position()),
+        let (last_result, next_result) = tokio::join!(
             OptionFuture::from(check_last),
             store.read_counter(node, last_counter + 1),
         );
-        position_result?;
         last_result.transpose()?;
         let next_slot_counter = match next_result {
             // The write replaces it.
@@ -422,7 +427,11 @@ impl StoreGuard {
         *self.verifier.verified_counter.lock() = Some(counter);
         // An older value is still a valid lower bound, so a full disk stops nothing.
         if let Some(file) = &mut self.file {
-            match file.save_write_counter(counter).await {
+            let store = self
+                .store
+                .find_store_id()
+                .expect("a write needs an identity");
+            match file.save_write_counter(store, counter).await {
                 Ok(()) => self.saved_counter = file.get_saved_counter(),
                 Err(error) => tracing::warn!(%error, "cannot record the store's write counter"),
             }

@@ -127,6 +127,7 @@ impl ObjectVerifier {
                     self.catalog.get_catalog().require_timeline(timeline)?;
                 }
                 if self.run_round(object, ROUND_TIMEOUT).await == VerificationResult::Verified {
+                    self.catalog.get_store().confirm_identity().await?;
                     self.recent_segments.record_object(&object.key);
                     return Ok(());
                 }

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use rustix::process::{Pid, kill_process};
+use walbroker_harness::faults::disk::snapshot_directory;
 use walbroker_local_cluster::{ChildProcess, Signal, compute_shared_cache_bytes};
 
 use crate::support::{
@@ -90,6 +91,41 @@ async fn cluster_resumes_with_its_data_after_ctrl_c_and_after_a_kill() {
     assert_eq!(page.trim_end_matches('\0'), "firstsecond");
     supervisor.send_signal(Signal::TERM).unwrap();
     assert!(supervisor.wait_for_exit().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn cluster_resumes_in_a_renamed_directory_and_in_a_copy_of_it() {
+    let _permit = acquire_cluster_permit().await;
+    let parent = tempfile::tempdir().unwrap();
+    let paths = ["first", "renamed", "copied"].map(|name| parent.path().join(name));
+    std::fs::create_dir(&paths[0]).unwrap();
+    let timeline = "ab".repeat(16);
+    for (index, path) in paths.iter().enumerate() {
+        match index {
+            1 => std::fs::rename(&paths[0], path).unwrap(),
+            2 => snapshot_directory(&paths[1], path).unwrap(),
+            _ => {}
+        }
+        let (mut supervisor, _) = start_cluster(path, &["--page-servers=0"]);
+        let run_command = async |arguments: &[&str], input: &[u8]| {
+            let mut command = build_command(path, arguments);
+            command.arg("--timeout=90s");
+            expect_success(command, input).await
+        };
+        if index == 0 {
+            run_command(
+                &["timeline", "create", "--no-consumer", "--id", &timeline],
+                b"",
+            )
+            .await;
+        }
+        run_command(&["timeline", "create", "--no-consumer"], b"").await;
+        run_command(&["timeline", "append", &timeline], b"x").await;
+        let content = run_command(&["timeline", "read", &timeline], b"").await;
+        assert_eq!(content, b"x".repeat(index + 1));
+        supervisor.send_signal(Signal::INT).unwrap();
+        assert!(supervisor.wait_for_exit().await.unwrap().success());
+    }
 }
 
 #[tokio::test]

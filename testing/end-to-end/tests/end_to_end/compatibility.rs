@@ -76,7 +76,7 @@ async fn data_of_every_release_is_readable_before_and_after_the_format_upgrade()
         let (mut cluster, directory) = create_cluster().await;
         fs::remove_dir_all(directory.join("store")).unwrap();
         run_tar(&directory, &["-xzf", archive.to_str().unwrap()]).await;
-        let catalog = (cluster.connect_client().await.get_catalog_client()).get_catalog();
+        let catalog = open_stored_catalog(&cluster).await.get_catalog();
         assert_eq!(
             2 * catalog.get_timeline_count(),
             list_files(directory.join("expected")).len()
@@ -115,7 +115,7 @@ async fn restored_store_is_recovered_from_disks_that_only_the_previous_release_h
     fs::remove_dir_all(directory.join("store")).unwrap();
     let archive = format!("{FIXTURE_DIRECTORY}/0.4.0.tar.gz");
     run_tar(&directory, &["-xzf", &archive]).await;
-    let catalog = (cluster.connect_client().await.get_catalog_client()).get_catalog();
+    let catalog = open_stored_catalog(&cluster).await.get_catalog();
     // The backup ends at the catalog's snapshot, which precedes the second timeline.
     let snapshot = list_files(directory.join("store/catalog/snapshots-v2")).remove(0);
     for batch in list_files(directory.join("store/catalog/batches")) {
@@ -124,7 +124,7 @@ async fn restored_store_is_recovered_from_disks_that_only_the_previous_release_h
         }
     }
     fs::remove_dir_all(directory.join("store/probes")).unwrap();
-    let restored = (cluster.connect_client().await.get_catalog_client()).get_catalog();
+    let restored = open_stored_catalog(&cluster).await.get_catalog();
     assert!(restored.get_timeline(2.into()).is_none());
 
     for node in LOG_NODES.repeat(2) {
@@ -158,11 +158,17 @@ async fn verify_catalog_cache(cluster: &TestCluster, expected_version: CatalogVe
     );
 }
 
+/// Adopts the store first, because an archive of 0.6.0 or later holds a copy of its identity.
+async fn open_stored_catalog(cluster: &TestCluster) -> CatalogClient {
+    let store = RemoteStore::open(&cluster.get_store_settings()).unwrap();
+    store.adopt_with_disks().await.unwrap();
+    (CatalogClient::open(store, CatalogScope::All, None).await).unwrap()
+}
+
 /// Replaces the archived addresses, whose ports may now belong to other processes. Those can be nodes
 /// of the same archive, so this client calls no node.
 async fn register_addresses(cluster: &TestCluster) {
-    let store = RemoteStore::open(&cluster.get_store_settings()).unwrap();
-    let catalog = (CatalogClient::open(store, CatalogScope::All, None).await).unwrap();
+    let catalog = open_stored_catalog(cluster).await;
     for node in cluster.iter_nodes() {
         if let Some(id) = node.name.get_node_id() {
             let registration = NodeRegistration {

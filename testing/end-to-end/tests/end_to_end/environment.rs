@@ -161,5 +161,10 @@ async fn store_endpoint_overrides_the_aws_variables() {
     }
     expect_success(command, b"").await;
     assert_eq!(other.list_objects(""), []);
-    assert_eq!(selected.list_objects(CATALOG_PREFIX).len(), 1);
+    assert_eq!(
+        selected
+            .list_objects(&format!("{CATALOG_PREFIX}batches/"))
+            .len(),
+        1
+    );
 }

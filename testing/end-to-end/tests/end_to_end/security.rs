@@ -546,11 +546,14 @@ async fn read_access_to_the_store_allows_writing_but_no_catalog_change() {
         b"record",
     )
     .await;
-    expect_failure(
-        build_unprivileged_command(&["timeline", "delete", &timeline]),
-        "ermission denied",
-    )
-    .await;
+    for (flag, message) in [
+        ("--tls-directory=.", "admin"),
+        // Without a certificate, the client takes the nodes for stopped.
+        ("--offline", "ermission denied"),
+    ] {
+        let deletion = build_unprivileged_command(&["timeline", "delete", &timeline, flag]);
+        expect_failure(deletion, message).await;
+    }
     set_mode(store.join("catalog/batches"), 0o750);
     assert_eq!(
         cluster.run_command(&["timeline", "read", &timeline]).await,

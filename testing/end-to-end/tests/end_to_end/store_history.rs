@@ -1,5 +1,6 @@
 //! Copies of the store, a store that is restored from a backup, and the procedures for both.
 
+mod adoption;
 mod changed_copies;
 mod conflicting_changes;
 mod detachment;
@@ -25,7 +26,7 @@ use walbroker_harness::store_service::{FaultRule, StoreFault, StoreService, Stor
 use walbroker_local_cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_page_core::Record;
 use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix};
-use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings};
+use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreSettings};
 
 use crate::support::{TestCluster, create_timelines, expect_failure, expect_success, wait_until};
 
@@ -119,6 +120,51 @@ async fn copy_store(cluster: &TestCluster, store: &Path, name: &str) -> PathBuf 
     copy
 }
 
+/// Like [`copy_store`], but the identity does not tell this copy or a later one from `store`, as with a
+/// block-level snapshot. Only the write counters, the chain and the cross-checks can.
+async fn create_exact_copy(cluster: &TestCluster, store: &Path, name: &str) -> PathBuf {
+    let (identity, shared) = (
+        store.join("catalog/identity"),
+        cluster.get_directory().join("identity"),
+    );
+    if !identity.is_symlink() {
+        std::os::unix::fs::symlink(&shared, &shared).unwrap();
+        exchange_directories(&identity, &shared);
+    }
+    copy_store(cluster, store, name).await
+}
+
+fn exchange_directories(first: &Path, second: &Path) {
+    let (cwd, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(cwd, first, cwd, second, flags).unwrap();
+}
+
+fn build_adoption(cluster: &TestCluster, store: &Path, previous: &Path) -> std::process::Command {
+    let mut command = cluster.build_command(&["store", "adopt"]);
+    command
+        .arg("--store")
+        .arg(store)
+        .arg("--from")
+        .arg(previous);
+    command
+}
+
+/// Copies the store of a stopped cluster, adopts the copy, and gives it to all nodes.
+async fn move_store(cluster: &mut TestCluster, store: &Path) -> PathBuf {
+    let copy = copy_store(cluster, store, "moved").await;
+    let identity = copy.join("catalog/identity");
+    if identity.is_symlink() {
+        let shared = std::fs::read_link(&identity).unwrap();
+        std::fs::remove_file(&identity).unwrap();
+        snapshot_directory(&shared, &identity).unwrap();
+    }
+    expect_success(build_adoption(cluster, &copy, store), b"").await;
+    for node in cluster.iter_nodes_mut() {
+        node.store = StoreSettings::from_directory(&copy);
+    }
+    copy
+}
+
 /// Starts the nodes unless they run, and expects each to exit with `message`.
 async fn expect_exits(cluster: &mut TestCluster, names: &[NodeName], message: &str) {
     for &name in names {
@@ -194,7 +240,7 @@ async fn nodes_on_a_copy_exit_and_the_original_keeps_every_byte() {
         cluster.stop_node(name).await.unwrap();
     }
     std::fs::remove_dir_all(&cluster.get_node(names[1]).runtime_directory).unwrap();
-    let copy = copy_store(&cluster, &store, "copy").await;
+    let copy = create_exact_copy(&cluster, &store, "copy").await;
     set_store(&mut cluster, &names, &copy);
     expect_exits(&mut cluster, &names, SEPARATE_STORE_MESSAGE).await;
 
@@ -227,7 +273,7 @@ async fn node_whose_store_is_swapped_for_a_copy_is_suspended_until_the_original_
     log.wait_for_segments(&client, true).await;
 
     cluster.get_node_mut(uploader).pause_process().unwrap();
-    link_prefixes(&links, &copy_store(&cluster, &store, "copy").await);
+    link_prefixes(&links, &create_exact_copy(&cluster, &store, "copy").await);
     cluster.get_node_mut(uploader).resume_process().unwrap();
     log.extend_to(&client, 3).await;
     wait_for_suspension(&cluster, uploader, true).await;
@@ -246,20 +292,15 @@ async fn stopped_cluster_moves_to_a_complete_copy_only() {
     let (mut cluster, client, store) = start_cluster().await;
     let mut log = Log::create(&client).await;
     // No catalog change follows this copy.
-    let outdated = copy_store(&cluster, &store, "outdated").await;
+    let outdated = create_exact_copy(&cluster, &store, "outdated").await;
     log.extend_to(&client, 2).await;
     log.wait_for_segments(&client, true).await;
     cluster.stop_nodes().await.unwrap();
     set_store(&mut cluster, &LOG_NODES, &outdated);
     expect_exits(&mut cluster, &LOG_NODES, RESTORED_STORE_MESSAGE).await;
 
-    let copy = copy_store(&cluster, &store, "copy").await;
+    let copy = move_store(&mut cluster, &store).await;
     std::fs::remove_dir_all(&store).unwrap();
-    set_store(
-        &mut cluster,
-        &[&LOG_NODES[..], &[PAGE_SERVER]].concat(),
-        &copy,
-    );
     cluster.start_nodes().await.unwrap();
     let settings = walbroker_client::ClientSettings {
         timeout: crate::support::TIMEOUT,
@@ -394,7 +435,7 @@ async fn restored_store_suspends_the_nodes_and_is_recovered_from_their_disks() {
     let (mut trimmed, deleted) = (Log::create(&client).await, Log::create(&client).await);
     trimmed.extend_to(&client, 1).await;
     trimmed.wait_for_segments(&client, true).await;
-    let backup = copy_store(&cluster, &store, "backup").await;
+    let backup = create_exact_copy(&cluster, &store, "backup").await;
 
     trimmed.extend_to(&client, 3).await;
     trimmed.wait_for_segments(&client, true).await;
@@ -436,7 +477,13 @@ async fn restored_store_suspends_the_nodes_and_is_recovered_from_their_disks() {
     // A fork that is as long as the lost history is refused too, even without the cache.
     let fork = copy_store(&cluster, &store, "fork").await;
     for _ in 0..20 {
-        let arguments = ["timeline", "create", "--store", fork.to_str().unwrap()];
+        let arguments = [
+            "timeline",
+            "create",
+            "--offline",
+            "--store",
+            fork.to_str().unwrap(),
+        ];
         cluster.run_command(&arguments).await;
     }
     let data_directory = cluster.get_node(LOG_NODES[0]).data_directory.clone();
@@ -480,13 +527,8 @@ async fn restored_store_suspends_the_nodes_and_is_recovered_from_their_disks() {
         .get_catalog_client()
         .create_timelines(&[TimelineRequest::new(deleted.timeline)]))
     .await;
-    assert!(
-        matches!(
-            recreation,
-            Err(StoreError::Catalog(CatalogError::DeletedTimeline(_)))
-        ),
-        "{recreation:?}"
-    );
+    let expected = CatalogError::DeletedTimeline(deleted.timeline).to_string();
+    assert_eq!(recreation.unwrap_err().to_string(), expected);
 }
 
 #[tokio::test]
@@ -588,7 +630,7 @@ async fn staging_clone_that_reaches_the_original_exits_and_displaces_no_node() {
     log.wait_for_segments(&client, true).await;
     let original = cluster.get_node(LOG_NODES[0]);
     let disk = copy_store(&cluster, &original.data_directory, "disk").await;
-    let copy = copy_store(&cluster, &store, "copy").await;
+    let copy = create_exact_copy(&cluster, &store, "copy").await;
     let clone = cluster.add_node(CLONE, "unused").unwrap();
     (clone.store, clone.data_directory) = (StoreSettings::from_directory(copy), disk);
     let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();

@@ -82,6 +82,8 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
         let copy_path = destination.join(entry.path().strip_prefix(source)?);
         let result = if entry.file_type().is_dir() {
             fs::create_dir_all(&copy_path)
+        } else if entry.path_is_symlink() {
+            std::os::unix::fs::symlink(fs::read_link(entry.path())?, &copy_path)
         } else {
             fs::copy(entry.path(), &copy_path).map(drop)
         };

@@ -23,6 +23,7 @@ use crate::scenario::{ProcessId, Role};
 
 /// How long a probe waits for a replica that may be silent.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Lets every writer read the start time before its first record is due.
 const START_DELAY: Micros = 200_000;
@@ -47,6 +48,21 @@ pub(super) struct Coordinator {
     unplanned_exit_count: Cell<u32>,
 }
 
+/// Returns a client whose requests to replicas time out early, and whose catalog changes do not.
+async fn connect_prober(settings: &ClientSettings) -> Result<Client> {
+    let settings = ClientSettings {
+        timeout: CATALOG_TIMEOUT,
+        ..settings.clone()
+    };
+    let client = Client::connect(&settings).await?;
+    let (transport, catalog) = (client.get_transport(), client.get_catalog_client());
+    Ok(Client::new(
+        transport.clone(),
+        catalog.clone(),
+        PROBE_TIMEOUT,
+    ))
+}
+
 impl Coordinator {
     pub(super) async fn connect(
         run: &RunSettings,
@@ -65,11 +81,7 @@ impl Coordinator {
         let writer_binary = writer_binary.as_ref().unwrap_or(&run.binary);
         Ok(Self {
             plan,
-            client: Client::connect(&ClientSettings {
-                timeout: PROBE_TIMEOUT,
-                ..settings.clone()
-            })
-            .await?,
+            client: connect_prober(&settings).await?,
             writers: RefCell::new(Writers::new(writer_binary, evidence_directory, settings)),
             churned_replicas: RefCell::default(),
             retries_catalog_changes: false,

@@ -22,6 +22,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
+use walbroker_remote_store::RemoteStore;
 
 use self::coordinator::Coordinator;
 pub use self::external::run_load;
@@ -71,24 +72,15 @@ pub async fn run_scenario(settings: RunSettings) -> Result<()> {
         nodes: fleet.list_nodes(),
         writer_indexes: Vec::new(),
     };
-    let coordinator = Coordinator::connect(
-        &settings,
-        &directory.join(EVIDENCE_DIRECTORY),
-        fleet.create_client_settings()?,
-        manifest,
-    )
-    .await?;
     // The run's nodes would otherwise take over the ids of another cluster's nodes.
-    ensure!(
-        coordinator
-            .client
-            .get_catalog_client()
-            .get_catalog()
-            .iter_nodes()
-            .next()
-            .is_none(),
-        "fleet.store already holds a cluster"
-    );
+    let client_settings = fleet.create_client_settings()?;
+    let addresses = RemoteStore::open(&client_settings.store)?
+        .list_node_addresses()
+        .await?;
+    ensure!(addresses.is_empty(), "fleet.store already holds a cluster");
+    let evidence_directory = directory.join(EVIDENCE_DIRECTORY);
+    let coordinator =
+        Coordinator::connect(&settings, &evidence_directory, client_settings, manifest).await?;
     let injector = Injector::install(&fleet, &coordinator)?;
     let run = async {
         (settings.report_progress)("starting the nodes");

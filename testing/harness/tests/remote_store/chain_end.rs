@@ -3,14 +3,11 @@
 use std::time::Duration;
 
 use walbroker_core::SegmentIndex;
-use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
 use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
 use walbroker_remote_store::keys::{format_batch_key, format_segment_key};
 use walbroker_remote_store::{CatalogScope, RemoteStore, StoreError, StoreSettings};
 
-use crate::fixture::{
-    Fixture, build_requests, create_cluster, generate_bytes, open_client, wait_until,
-};
+use crate::fixture::{Fixture, build_requests, create_cluster, generate_bytes, open_client};
 
 #[tokio::test]
 async fn listed_batch_that_every_get_denies_fails_a_lookup() {
@@ -106,33 +103,4 @@ async fn store_that_lacks_the_last_applied_batch_is_neither_extended_nor_swept()
     let has_object = |key| directory.path().join::<String>(key).exists();
     assert!(has_object(format_segment_key(0.into(), SegmentIndex(0))));
     assert!(!has_object(format_batch_key(version.next())));
-}
-
-#[tokio::test]
-async fn running_client_follows_a_recovered_chain_but_no_other_fork() {
-    let directory = tempfile::tempdir().unwrap();
-    let [path, backup] = ["store", "backup"].map(|name| directory.path().join(name));
-    let open_store = || RemoteStore::open(&StoreSettings::from_directory(&path)).unwrap();
-    let client = create_cluster(&open_store()).await;
-    snapshot_directory(&path, &backup).unwrap();
-    client
-        .create_timelines(&build_requests(0..1))
-        .await
-        .unwrap();
-    let known = client.get_catalog();
-    restore_directory(&backup, &path).unwrap();
-
-    let other = open_client(&open_store(), CatalogScope::All).await;
-    for ids in [1..2, 2..3] {
-        other.create_timelines(&build_requests(ids)).await.unwrap();
-    }
-    for _ in 0..20 {
-        client.refresh_catalog().await.unwrap_err();
-    }
-    open_store().recover_catalog(&known).await.unwrap();
-    wait_until("the client has the recovered catalog", async || {
-        client.get_catalog().get_timeline_count() == 3
-    })
-    .await;
-    client.delete_timelines(&[0.into()]).await.unwrap();
 }

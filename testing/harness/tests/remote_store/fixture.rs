@@ -10,7 +10,8 @@ use walbroker_core::{NodeId, TimelineId};
 pub(crate) use walbroker_harness::polling::wait_until;
 use walbroker_harness::store_service::{StoreService, StoreServiceSettings};
 use walbroker_remote_store::{
-    CatalogClient, CatalogScope, RemoteStore, StoreCredentials, StoreSettings, initialize_cluster,
+    AdoptionSource, CatalogClient, CatalogScope, RemoteStore, StoreCredentials, StoreSettings,
+    initialize_cluster,
 };
 
 pub(crate) const TIMELINE: TimelineId = TimelineId { high: 1, low: 2 };
@@ -41,6 +42,16 @@ impl Fixture {
             .map(|settings| RemoteStore::open(&settings).unwrap())
             .collect()
     }
+}
+
+pub(crate) async fn adopt_backup(directory: &std::path::Path) {
+    let store = RemoteStore::open(&StoreSettings::from_directory(directory)).unwrap();
+    assert!(
+        store
+            .adopt_store(AdoptionSource::Backup(None))
+            .await
+            .unwrap()
+    );
 }
 
 fn get_external_settings() -> Option<StoreSettings> {

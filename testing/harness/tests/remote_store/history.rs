@@ -13,7 +13,7 @@ use walbroker_remote_store::{
     encode_batch, read_cached_catalog,
 };
 
-use crate::fixture::{Fixture, build_requests, create_cluster, open_client};
+use crate::fixture::{Fixture, adopt_backup, build_requests, create_cluster, open_client};
 
 /// Creates and deletes `ids` in one commit each.
 async fn churn_timelines(administrator: &CatalogClient, ids: std::ops::Range<u128>) {
@@ -130,6 +130,7 @@ async fn recovery_does_not_revive_a_timeline_whose_tombstone_was_archived_after_
     let node = CatalogClient::open_for_log_node(open_store(&lost), member, cache.clone());
     let node = node.await.unwrap();
     snapshot_directory(&lost, &backup).unwrap();
+    adopt_backup(&backup).await;
     let outdated = node.get_catalog();
     administrator.delete_timelines(&[0.into()]).await.unwrap();
     churn_timelines(&administrator, 2..2 + MAX_TOMBSTONE_COUNT as u128).await;
@@ -179,6 +180,7 @@ async fn disk_that_is_newer_than_an_archived_deletion_keeps_it_in_a_recovery() {
         .await
         .unwrap();
     snapshot_directory(&lost, &backup).unwrap();
+    adopt_backup(&backup).await;
     administrator.delete_timelines(&[0.into()]).await.unwrap();
     churn_timelines(&administrator, 2..2 + MAX_TOMBSTONE_COUNT as u128).await;
     let node = CatalogClient::open_for_log_node(open_store(&lost), NodeId(1), cache.clone())
@@ -268,6 +270,7 @@ async fn relayed_batch_of_a_fork_is_refused() {
     let node = create_cluster(&open_store(&original)).await;
     node.create_timelines(&build_requests(0..1)).await.unwrap();
     snapshot_directory(&original, &copy).unwrap();
+    adopt_backup(&copy).await;
     let fork = open_client(&open_store(&copy), CatalogScope::All).await;
     for (client, id) in [(&node, 1), (&fork, 2)] {
         (client.create_timelines(&build_requests(id..id + 1)).await).unwrap();

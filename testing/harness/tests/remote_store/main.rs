@@ -8,4 +8,5 @@ mod faults;
 mod fixture;
 mod garbage;
 mod history;
+mod identity;
 mod objects;

@@ -65,27 +65,3 @@ impl World {
         self.stores[COPIED_STORE] = copy;
     }
 }
-
-/// They cannot tell that from a third node on the copy.
-#[test]
-fn known_issue_two_of_three_nodes_on_a_copy_apply_its_batches() {
-    let mut world = World::new(0);
-    let head = world.create_cluster();
-    for index in 0..3 {
-        world.start_process(index, Some(NodeId(index as u32)), head.clone());
-    }
-    world.open_ring(3);
-    world.checker.excused_indexes = vec![0, 1, 2];
-    while world.stores[COPIED_STORE].len() <= world.stores[ORIGINAL_STORE].len() {
-        world.create_changed_copy();
-    }
-    for process in &mut world.processes[..2] {
-        process.store = COPIED_STORE;
-    }
-    world.advance_time(Duration::from_secs(10));
-    let shows = world.processes[0].chain.get_head().get_version() > head.get_version();
-    assert!(
-        shows,
-        "known issue no longer shows: two of three nodes apply no batch of their copy; remove it from docs/known-issues.md and invert this test"
-    );
-}

@@ -57,7 +57,8 @@ pub(super) async fn print_status(arguments: Arguments) -> anyhow::Result<()> {
         brokers,
         check,
     } = arguments;
-    let client = Client::connect_to_timeline(&target.client, target.timeline).await?;
+    let client =
+        Client::connect_to_timeline(&target.client.to_store_reader(), target.timeline).await?;
     let spec = client.find_timeline(target.timeline).await?;
     let TimelineDiagnosis {
         replicas,

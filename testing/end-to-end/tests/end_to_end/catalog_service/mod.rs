@@ -276,10 +276,14 @@ async fn change_to_a_copy_of_the_store_does_not_reach_the_running_cluster() {
     command.arg(&copy);
     expect_success(command, b"").await;
     let settings = ClientSettings::new(StoreSettings::from_directory(copy));
-    let (client, request) = (
-        Client::connect(&settings).await.unwrap(),
-        TimelineRequest::new(1.into()),
-    );
+    let request = TimelineRequest::new(1.into());
+    let error = Client::connect(&settings).await.err().unwrap();
+    assert!(error.to_string().contains("copy"), "{error}");
+    // An adopted copy still lists the addresses of the original's nodes.
+    let store = RemoteStore::open(&settings.store).unwrap();
+    let source = walbroker_remote_store::AdoptionSource::Backup(None);
+    store.adopt_store(source).await.unwrap();
+    let client = Client::connect(&settings).await.unwrap();
     let result = client
         .get_catalog_client()
         .create_timelines(&[request])

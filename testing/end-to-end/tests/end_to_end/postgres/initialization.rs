@@ -184,7 +184,8 @@ async fn init_refuses_a_fenced_primary_while_the_replicas_are_unreachable() {
     );
     fixture.primary.run_query(&sql).await.unwrap();
     fixture.kill_nodes(&[1, 2, 3].map(get_log_node));
-    let command = build_primary_command(&fixture.cluster, &fixture.primary, &["init"]);
+    let arguments = ["init", "--offline"];
+    let command = build_primary_command(&fixture.cluster, &fixture.primary, &arguments);
     expect_failure(command, &fixture.spec.id.to_string()).await;
     assert_eq!(list_slots(&fixture.primary).await, "");
 }

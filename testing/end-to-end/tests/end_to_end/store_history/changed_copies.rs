@@ -1,8 +1,6 @@
-//! Log nodes that start on a copy of the store in which somebody has deleted their timeline.
+//! Log nodes that start on an exact copy of the store in which somebody has deleted their timeline.
 
 use walbroker_catalog::{CatalogScope, Change, ConsumerSpec};
-use walbroker_client::ReplicaError;
-use walbroker_core::protocol::Refusal;
 use walbroker_local_cluster::fetch_text;
 use walbroker_remote_store::CatalogClient;
 
@@ -18,7 +16,7 @@ struct ChangedCopy {
     copy: PathBuf,
 }
 
-async fn delete_timeline(store: &Path, timeline: TimelineId) {
+pub(super) async fn delete_timeline(store: &Path, timeline: TimelineId) {
     let remote = RemoteStore::open(&StoreSettings::from_directory(store)).unwrap();
     let catalog = CatalogClient::open(remote, CatalogScope::All, None).await;
     let deletion = vec![Change::DeleteTimeline(timeline)];
@@ -43,7 +41,7 @@ impl ChangedCopy {
         for &name in names {
             fixture.cluster.stop_node(name).await.unwrap();
         }
-        fixture.copy = copy_store(&fixture.cluster, &fixture.store, "copy").await;
+        fixture.copy = create_exact_copy(&fixture.cluster, &fixture.store, "copy").await;
         delete_timeline(&fixture.copy, log.timeline).await;
         fixture
     }
@@ -126,7 +124,7 @@ async fn rebooted_node_that_missed_a_deletion_is_ready_only_once_it_serves() {
 #[tokio::test]
 async fn refused_start_keeps_an_unconfirmed_cache_for_the_recovery() {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;
-    let backup = copy_store(&cluster, &store, "backup").await;
+    let backup = create_exact_copy(&cluster, &store, "backup").await;
     let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     log.extend_to(&client, 1).await;
     log.wait_for_segments(&client, true).await;
@@ -172,45 +170,4 @@ async fn lone_node_applies_no_deletion_from_a_copy_with_the_name_of_its_store() 
         std::fs::rename(&original, &store).unwrap();
         fixture.expect_intact_disk().await;
     }
-}
-
-/// The first node of a fleet that restarts after a power loss has the same inputs.
-#[tokio::test]
-async fn known_issue_lone_node_that_registers_on_a_copy_refuses_the_original() {
-    let (mut cluster, _, store) = start_log_nodes(&[]).await;
-    cluster.stop_nodes().await.unwrap();
-    let original = copy_store(&cluster, &store, "original").await;
-    let runtime_directory = cluster.get_node(LOG_NODES[0]).runtime_directory.clone();
-    std::fs::remove_dir_all(&runtime_directory).unwrap();
-    cluster.start_node(LOG_NODES[0]).await.unwrap();
-    cluster.stop_node(LOG_NODES[0]).await.unwrap();
-
-    std::fs::remove_dir_all(&store).unwrap();
-    std::fs::rename(&original, &store).unwrap();
-    std::fs::remove_dir_all(&runtime_directory).unwrap();
-    let result = cluster.start_node(LOG_NODES[0]).await;
-    assert!(
-        result.is_err_and(|error| format!("{error:#}").contains(RESTORED_STORE_MESSAGE)),
-        "known issue no longer shows: the node accepts the original store; remove it from docs/known-issues.md and invert this test"
-    );
-}
-
-/// A bucket move beside a dead node has the same inputs.
-#[tokio::test]
-async fn known_issue_two_nodes_apply_a_deletion_from_a_renamed_copy_while_the_third_is_down() {
-    let mut fixture = ChangedCopy::create(&LOG_NODES).await;
-    let ChangedCopy { cluster, copy, .. } = &mut fixture;
-    set_store(cluster, &LOG_NODES[..2], copy);
-    for &name in &LOG_NODES[..2] {
-        cluster.start_node(name).await.unwrap();
-    }
-    let reader = fixture.client.get_reader();
-    wait_until(
-        "the replica is deleted, or else the known issue no longer shows: remove it from docs/known-issues.md and invert this test",
-        async || {
-            let state = reader.get_replica_state(NodeId(1), fixture.timeline).await;
-            matches!(state, Err(ReplicaError::Refused(Refusal::UnknownTimeline)))
-        },
-    )
-    .await;
 }

@@ -26,7 +26,7 @@ async fn recovery_names_each_conflicting_entry_and_keeps_its_consumer_or_drain()
         });
         Vec::from_iter(changes.chain([Change::SetNodeState { node, state }]))
     };
-    let backup = copy_store(&cluster, &store, "backup").await;
+    let backup = create_exact_copy(&cluster, &store, "backup").await;
     for (consumer, state) in [
         (Some(NodeId(5001)), NodeState::Draining),
         (None, NodeState::Active),

@@ -40,7 +40,7 @@ async fn clone_that_reaches_the_original_late_displaces_no_node() {
     }
     let original = cluster.get_node(LOG_NODES[0]);
     let disk = copy_store(&cluster, &original.data_directory, "disk").await;
-    let copy = StoreSettings::from_directory(copy_store(&cluster, &store, "copy").await);
+    let copy = StoreSettings::from_directory(create_exact_copy(&cluster, &store, "copy").await);
     let clone = cluster.add_node(CLONE, &spec.rack).unwrap();
     (clone.store, clone.data_directory, clone.name) = (copy.clone(), disk, LOG_NODES[0]);
     let (commands, log_path) = (
@@ -81,8 +81,7 @@ async fn rebooted_fleet_starts_on_a_moved_store() {
     for &name in &names {
         cluster.get_node_mut(name).kill_process().unwrap();
     }
-    let copy = copy_store(&cluster, &store, "copy").await;
-    set_store(&mut cluster, &names, &copy);
+    let copy = move_store(&mut cluster, &store).await;
     for name in LOG_NODES {
         let node = cluster.get_node_mut(name);
         std::fs::remove_dir_all(&node.runtime_directory).unwrap();

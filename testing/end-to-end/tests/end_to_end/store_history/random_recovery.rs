@@ -49,7 +49,7 @@ async fn run_recovery(seed: u64) {
     for log in &logs {
         log.wait_for_segments(&client, false).await;
     }
-    let backup = copy_store(&cluster, &store, "backup").await;
+    let backup = create_exact_copy(&cluster, &store, "backup").await;
     extend_logs(&client, &mut logs, &names, rng).await;
     names.shuffle(rng);
     stop_randomly(&mut cluster, names[0], rng).await;

@@ -107,7 +107,7 @@ async fn empty_disk_that_has_started_on_the_restored_store_is_unverified_after_t
     let [_, lagging, replaced] = LOG_NODES;
     for recovering_count in [3, 2] {
         let (mut cluster, client, store) = start_log_nodes(&[]).await;
-        let backup = copy_store(&cluster, &store, "backup").await;
+        let backup = create_exact_copy(&cluster, &store, "backup").await;
         let mut log = create_log(&client, EXTERNAL_CONSUMER, SEGMENT_BYTES).await;
         cluster.stop_node(lagging).await.unwrap();
         log.extend_to(&client, 1).await;
@@ -241,12 +241,11 @@ async fn listed_segment_that_cannot_be_read_is_reported_as_missing() {
 async fn restore_that_keeps_every_write_counter_suspends_a_node_and_prevents_its_start() {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;
     let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
-    let backup = copy_store(&cluster, &store, "backup").await;
+    let backup = create_exact_copy(&cluster, &store, "backup").await;
     log.extend_to(&client, 3).await;
     log.wait_for_segments(&client, true).await;
     // A node that has written a counter meanwhile notices the restore by that counter.
-    let (cwd, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
-    rustix::fs::renameat_with(cwd, &backup, cwd, &store, flags).unwrap();
+    exchange_directories(&backup, &store);
     let mut suspended = None;
     wait_until("a node is suspended", async || {
         suspended = LOG_NODES.into_iter().find(|&name| {
@@ -325,7 +324,7 @@ async fn known_issue_loss_of_the_newest_segment_counts_as_a_restore() {
 async fn page_server_does_not_register_on_a_copy_that_the_log_nodes_refuse() {
     let (mut cluster, client, store) = start_cluster().await;
     let mut log = Log::create(&client).await;
-    let copy = copy_store(&cluster, &store, "copy").await;
+    let copy = create_exact_copy(&cluster, &store, "copy").await;
     log.extend_to(&client, 1).await;
     log.wait_for_segments(&client, true).await;
     cluster.stop_nodes().await.unwrap();
@@ -456,18 +455,16 @@ async fn node_deletes_no_tail_object_while_it_cannot_read_its_write_counter() {
 }
 
 #[tokio::test]
-async fn known_issue_former_member_deletes_the_tail_objects_of_a_recent_backup() {
+async fn former_member_keeps_the_tail_objects_of_a_recent_backup_until_its_recovery() {
     // The backup has the node's catalog version and its write counter.
     let (mut cluster, path) = restore_unreferenced_tail().await;
-    cluster.start_node(LOG_NODES[0]).await.unwrap();
-    let deadline = std::time::Instant::now() + crate::support::TIMEOUT;
-    while path.exists() && std::time::Instant::now() < deadline {
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-    assert!(
-        !path.exists(),
-        "known issue no longer shows: a node that misses no tail object deletes a restored one; remove it from docs/known-issues.md and invert this test"
-    );
+    cluster.stop_nodes().await.unwrap();
+    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
+    exchange_directories(&copy_store(&cluster, &store, "backup").await, &store);
+    expect_exits(&mut cluster, &LOG_NODES[..1], "restored backup").await;
+    cluster.run_command(&["store", "adopt", "--restored"]).await;
+    expect_exits(&mut cluster, &LOG_NODES[..1], "needs --recover-store").await;
+    assert!(path.exists());
 }
 
 #[tokio::test]
@@ -498,6 +495,7 @@ async fn bytes_rewritten_after_the_upgrade_are_recovered_from_tail_objects_witho
 #[tokio::test]
 async fn lost_extents_are_recovered_from_the_tail_objects_of_a_former_member() {
     let (cluster, store, logs) = restore_backup_after_rewrite(false).await;
+    cluster.run_command(&["store", "adopt", "--restored"]).await;
     let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
     for object in remote.list_objects(TAILS_PREFIX).await.unwrap() {
         if let Some((node, tail)) = parse_tail_key(&object.key) {

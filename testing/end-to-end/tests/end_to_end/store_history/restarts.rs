@@ -27,22 +27,11 @@ async fn warm_restart_serves_while_the_directory_of_its_store_is_absent() {
     log.verify_content(&client, 0).await;
 }
 
-/// Version 0.3.0 refuses a data directory only by the format version of this file.
-#[tokio::test]
-async fn log_node_without_a_verifier_records_the_format_version_before_it_serves() {
-    let mut cluster = TestCluster::create(|_| {}).await;
-    cluster.start_node(LOG_NODES[0]).await.unwrap();
-    let node = cluster.get_node_mut(LOG_NODES[0]);
-    node.kill_process().unwrap();
-    let content = std::fs::read(node.data_directory.join("store-history")).unwrap();
-    assert!(content.starts_with(b"WBSH\x02\0\0\0"));
-}
-
 #[tokio::test]
 async fn node_that_could_not_write_its_final_counter_refuses_a_copy_without_its_last_segment() {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;
     let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
-    let copy = copy_store(&cluster, &store, "copy").await;
+    let copy = create_exact_copy(&cluster, &store, "copy").await;
     log.extend_to(&client, 1).await;
     log.wait_for_segments(&client, true).await;
     std::fs::rename(&store, cluster.get_directory().join("unmounted")).unwrap();
@@ -90,7 +79,7 @@ async fn recovery_completes_a_bucket_move_whose_copy_one_node_refuses() {
     for &name in &names[..5] {
         cluster.stop_node(name).await.unwrap();
     }
-    let copy = copy_store(&cluster, &store, "copy").await;
+    let copy = create_exact_copy(&cluster, &store, "copy").await;
     cluster.stop_node(names[5]).await.unwrap();
     set_store(&mut cluster, &names, &copy);
     for &name in &names {
@@ -115,9 +104,8 @@ async fn page_server_that_waits_in_its_start_is_critical() {
     for name in [PAGE_SERVER].into_iter().chain(LOG_NODES) {
         cluster.stop_node(name).await.unwrap();
     }
-    let copy = copy_store(&cluster, &store, "copy").await;
+    move_store(&mut cluster, &store).await;
     let names = [LOG_NODES[0], LOG_NODES[1], PAGE_SERVER];
-    set_store(&mut cluster, &names, &copy);
     for name in names {
         cluster.get_node_mut(name).start_process().unwrap();
     }
@@ -157,7 +145,7 @@ pub(super) fn count_batches(store: &Path) -> usize {
 /// Returns a stopped cluster whose first log node has an empty disk, and its outdated store.
 async fn prepare_outdated_move() -> (TestCluster, PathBuf) {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;
-    let copy = copy_store(&cluster, &store, "copy").await;
+    let copy = create_exact_copy(&cluster, &store, "copy").await;
     create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     cluster.stop_nodes().await.unwrap();
     set_store(&mut cluster, &LOG_NODES, &copy);
@@ -231,17 +219,14 @@ async fn empty_disk_with_a_new_address_or_id_waits_until_the_operator_vouches_fo
     }
 }
 
-/// Reboots a lone node whose disk predates an outdated copy, and returns how many batches it adds to that.
-async fn count_batches_of_older_disk(has_new_address: bool) -> usize {
+#[tokio::test]
+async fn rebooted_disk_that_predates_an_outdated_copy_does_not_register_on_it() {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;
     cluster.stop_node(LOG_NODES[2]).await.unwrap();
-    let copy = copy_store(&cluster, &store, "copy").await;
+    let copy = create_exact_copy(&cluster, &store, "copy").await;
     create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     cluster.stop_nodes().await.unwrap();
     set_store(&mut cluster, &LOG_NODES, &copy);
-    if has_new_address {
-        cluster.get_node_mut(LOG_NODES[2]).address = cluster.allocate_address().unwrap();
-    }
     let (node, batch_count) = (cluster.get_node_mut(LOG_NODES[2]), count_batches(&copy));
     std::fs::remove_dir_all(&node.runtime_directory).unwrap();
     node.start_process().unwrap();
@@ -262,29 +247,14 @@ async fn count_batches_of_older_disk(has_new_address: bool) -> usize {
         counters.len() >= first_count + 4
     })
     .await;
-    count_batches(&copy) - batch_count
-}
-
-#[tokio::test]
-async fn rebooted_disk_that_predates_an_outdated_copy_does_not_register_on_it() {
-    assert_eq!(count_batches_of_older_disk(false).await, 0);
-}
-
-/// The first node of a fleet that changes its bucket and all addresses has the same inputs.
-#[tokio::test]
-async fn known_issue_older_disk_with_a_new_address_registers_on_an_outdated_copy() {
-    assert!(
-        count_batches_of_older_disk(true).await > 0,
-        "known issue no longer shows: the node leaves the copy unchanged; remove it from docs/known-issues.md and invert this test"
-    );
+    assert_eq!(count_batches(&copy), batch_count);
 }
 
 #[tokio::test]
 async fn empty_disk_starts_on_a_moved_store_beside_a_dead_node() {
     let (mut cluster, _, store) = start_log_nodes(&[]).await;
     cluster.stop_nodes().await.unwrap();
-    let copy = copy_store(&cluster, &store, "copy").await;
-    set_store(&mut cluster, &LOG_NODES, &copy);
+    move_store(&mut cluster, &store).await;
     cluster.get_node_mut(LOG_NODES[1]).wipe_disk().unwrap();
     for &name in &LOG_NODES[..2] {
         cluster.start_node(name).await.unwrap();

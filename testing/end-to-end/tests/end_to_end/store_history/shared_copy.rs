@@ -21,6 +21,10 @@ fn get_links_path(cluster: &TestCluster, node: NodeId) -> PathBuf {
 
 impl Fixture {
     async fn start() -> Self {
+        Self::start_with_copy(true).await
+    }
+
+    async fn start_with_copy(is_exact: bool) -> Self {
         let mut cluster = TestCluster::create(|settings| {
             (settings.store, settings.page_server_count) = (None, 0)
         })
@@ -51,7 +55,11 @@ impl Fixture {
         log.wait_for_segments(&client, true).await;
         let mut nodes = spec.membership.members;
         nodes.sort_by_key(|&node| node != spec.first_uploader);
-        let copy = copy_store(&cluster, &original, "copy").await;
+        let copy = if is_exact {
+            create_exact_copy(&cluster, &original, "copy").await
+        } else {
+            copy_store(&cluster, &original, "copy").await
+        };
         Self {
             cluster,
             client,
@@ -121,16 +129,47 @@ async fn replica_on_the_original_trims_no_segment_that_only_the_copy_has() {
 }
 
 #[tokio::test]
-async fn known_issue_all_replicas_on_one_copy_trim_segments_that_the_original_lacks() {
-    let mut fixture = Fixture::start().await;
-    fixture.redirect_segments(3);
+async fn all_nodes_on_a_fresh_copy_trim_nothing_and_change_no_catalog() {
+    let mut fixture = Fixture::start_with_copy(false).await;
+    let links = (fixture.nodes).map(|node| get_links_path(&fixture.cluster, node));
+    let batch_count = restarts::count_batches(&fixture.copy);
+    links
+        .iter()
+        .for_each(|path| link_prefixes(path, &fixture.copy));
     fixture.log.extend_to(&fixture.client, 2).await;
+    let addresses = fixture.cluster.get_log_node_addresses().join(",");
+    let arguments = ["timeline", "create", "--no-consumer", "--nodes", &addresses];
+    let creation = crate::support::build_command(fixture.cluster.get_directory(), &arguments);
+    expect_failure(creation, "the catalog is unavailable").await;
+    for name in LOG_NODES {
+        wait_for_suspension(&fixture.cluster, name, true).await;
+    }
+    recovery::wait_for_progress(&fixture.client, &fixture.log, &LOG_NODES, |progress| {
+        assert_eq!(progress.uploaded_lsn.0, SEGMENT_BYTES);
+        true
+    })
+    .await;
+    assert_eq!(restarts::count_batches(&fixture.copy), batch_count);
+    links
+        .iter()
+        .for_each(|path| link_prefixes(path, &fixture.original));
     fixture.log.wait_for_segments(&fixture.client, true).await;
-    let shows = !fixture.has_original_segment(1);
-    assert!(
-        shows,
-        "known issue no longer shows: all replicas on one copy trim segments that the original lacks; remove it from docs/known-issues.md and invert this test"
-    );
+    assert!(fixture.has_original_segment(1));
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn two_of_three_nodes_apply_no_deletion_of_a_staging_copy() {
+    let fixture = Fixture::start_with_copy(false).await;
+    adoption::adopt_for_staging(&fixture.copy).await;
+    changed_copies::delete_timeline(&fixture.copy, fixture.log.timeline).await;
+    for &node in &fixture.nodes[..2] {
+        link_prefixes(&get_links_path(&fixture.cluster, node), &fixture.copy);
+    }
+    for &node in &fixture.nodes[..2] {
+        wait_for_suspension(&fixture.cluster, NodeName::LogNode(node), true).await;
+    }
+    recovery::wait_for_commit(&fixture.client, &fixture.log, &LOG_NODES).await;
 }
 
 #[tokio::test]

@@ -153,7 +153,7 @@ async fn copy_store_with_segment(
     let mut log = create_log(client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     log.extend_to(client, 1).await;
     log.wait_for_segments(client, true).await;
-    let copy = copy_store(cluster, store, "copy").await;
+    let copy = create_exact_copy(cluster, store, "copy").await;
     (
         copy.display().to_string(),
         copy.join(format_segment_key(log.timeline, SegmentIndex(0))),

@@ -1,0 +1,63 @@
+# One identity for the store
+
+## The problem
+
+Version 0.5.0 had 17 known issues about copied and restored buckets. Each argument that no fix exists had one premise: a copy cannot be
+told from its original. That held only because a move was an edit of `store`. Two nodes that started on a changed copy had the inputs of a
+bucket move beside a dead node, and applied its deletions. A client with a stale profile changed the old bucket, and got a success.
+
+## Where the identity lives
+
+| Option | Verdict |
+|---|---|
+| A field of the catalog | Argued. It needs the tagged format, so a fleet has no identity until `cluster upgrade`. A retirement would be a batch, which replication or a repeated copy carries into the new bucket. |
+| A random id in an object | Argued. Every copy has it too. |
+| The URL alone | Argued. Endpoints and mount points differ between hosts, and a restore in place keeps the URL. |
+| **A marker object, and a record of what the store assigned to it** | Built. 0.5.0 ignores both objects, so they work from the first upgraded node on. |
+
+The record needs a second object because the fingerprint exists only after the marker's PUT. Its key is the marker's nonce, and an adoption
+writes a new marker. A retirement overwrites the old record, which is harmless in a bucket that has another marker. It is also positive
+evidence: a first design had a separate object `retired`, which one false 404 would have hidden.
+
+The objects are under `catalog/`, because the documented policy of a `--store` writer grants only that prefix.
+
+## The fingerprint
+
+| Store | Field | Why |
+|---|---|---|
+| S3 | Bucket and prefix | Replication keeps the creation time (Amazon's guide), and can keep the version id. |
+| | `Last-Modified`, version id | They reveal a restore under the same name. A version counts only if both sides have one: enabling versioning turns none into `null`. |
+| | Not the endpoint | One service has many names. |
+| Directory | Birth time, or else inode | A rename and a remount keep them, and `cp`, `rsync` and `tar` do not. ext4 reuses an inode at once, so the birth time wins. An NFS client may lack it, so it counts only if both sides have one. |
+| | Of the marker's directory | `cp -al` shares the files. |
+| | Not the change time | `chown -R` and a hard link change it. |
+| | Not the device or the path | They differ between mounts and containers. |
+
+A file system without birth times that also renumbers its inodes makes its store read-only after a remount. That is safe, and was not tested.
+
+## Decisions about `store adopt`
+
+- **It retires only a store that `--from` names.** The first design retired the recorded location whenever that was reachable. A restore drill
+  from a machine that reaches the production bucket, but not its nodes, would have stopped production's uploads.
+- **It retires before it adopts.** An interruption then leaves no writable store, and never two. The retired record names its successor, so the same command resumes.
+- **A restore is an adoption without predecessors.** A disk accepts a store whose record lists the disk's id. No flag says "needs a recovery".
+- **It cannot run the recovery,** which needs each node's disk. `--recover-store` stays, and adopts a backup that has its original's name, because refusing
+  that would only break the procedure of 0.5.0. The id is a hash of the fingerprint, so concurrent runs write the same record.
+- **A running node is one whose address keeps a connection open for a second.** That needs no certificate, and finds a paused process.
+- **`cluster up` adopts its default store,** which is copied only together with the disks.
+
+## Clients
+
+A `--store` client now finds the nodes and then is a `--nodes` client. That deleted its own commits beside a running fleet, the comparisons before and
+after them, its relay links, and its reload after a recovery. It keeps the empty commit for another spelling: a snapshot under another path has the
+original's identity and addresses, and its user must not change production. The read-side comparison stays for `--offline`, because `restore-wal`
+must work from the bucket alone.
+
+## What no node can tell apart
+
+| Run 1 | Run 2 |
+|---|---|
+| The name always leads to bucket X. | It leads to a block-level snapshot of X for a while, and then back. |
+
+Every reply is equal, metadata included, and run 1 must trim and commit. The fault model has that sentence. The cases of exact copies are why the
+chain's cross-check, the write counter and the trust in unchanged settings stay.
