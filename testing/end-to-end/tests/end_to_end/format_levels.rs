@@ -3,7 +3,6 @@
 use tonic::{Code, Status};
 use walbroker_catalog::{Change, NodeState, Proposal};
 use walbroker_client::Client;
-use walbroker_client::internal::identify_store;
 use walbroker_core::{FormatLevel, NodeId};
 use walbroker_proto::Identity;
 use walbroker_proto::v1::catalog_relay_client::CatalogRelayClient;
@@ -56,7 +55,7 @@ async fn caller_of_a_lower_level_commits_only_if_it_does_not_follow_the_chain() 
     let cluster = TestCluster::start(|_| {}).await;
     let client = cluster.connect_client().await;
     let request = ProposeChangeRequest {
-        store: identify_store(&cluster.get_store_settings()),
+        store: cluster.get_store_settings().format_name(),
         ..build_request(&client)
     };
     let status = propose_change(&client, request).await.unwrap_err();
