@@ -73,6 +73,15 @@ groups:
         annotations:
           summary: The other page servers carry this one's shards. Restart or remove it.
 
+  - name: walbroker-gateways
+    rules:
+      - alert: WalbrokerGatewayDown
+        expr: up{job="walbroker-gateway"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A gateway is down, and its clients can write only if they know another. Restart it; it needs no state.
+
   - name: walbroker-soft-state
     rules:
       - alert: WalbrokerNoBroker

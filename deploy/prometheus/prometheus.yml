@@ -13,3 +13,6 @@ scrape_configs:
   - job_name: walbroker-page-server
     static_configs:
       - targets: ["page-1.example.com:7421"]
+  - job_name: walbroker-gateway
+    static_configs:
+      - targets: ["gateway-1.example.com:7431", "gateway-2.example.com:7431"]

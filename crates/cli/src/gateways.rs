@@ -1,6 +1,13 @@
-//! Decides whether a command uses gateways.
+//! Whether a command uses gateways, and how `status` shows them.
 
-use walbroker_client::{ClientSettings, GatewayClient, Transport};
+use serde::Serialize;
+use walbroker_client::{Client, ClientSettings, GatewayClient, Transport};
+use walbroker_health::{Finding, diagnose_certificate};
+use walbroker_proto::v1::gateway_registry_client::GatewayRegistryClient;
+use walbroker_proto::v1::{GatewayReport, ListGatewaysRequest};
+
+use crate::brokers::BrokerAddresses;
+use crate::output::format_table;
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct GatewayAddresses {
@@ -37,4 +44,77 @@ impl GatewayAddresses {
 fn has_tenant_certificate(settings: &ClientSettings) -> anyhow::Result<bool> {
     let identity = Transport::new(&settings.transport)?.get_own_identity();
     Ok(identity.get_tenant_restriction().is_some())
+}
+
+/// A gateway in `status`.
+#[derive(Serialize)]
+pub(crate) struct GatewayStatus {
+    id: u32,
+    address: String,
+    state: &'static str,
+    timeline_count: u64,
+    #[serde(skip)]
+    certificate_seconds: Option<i64>,
+}
+
+impl GatewayStatus {
+    /// Returns the gateways that a broker knows. `status` reports elsewhere if none answers.
+    pub(crate) async fn list_gateways(client: &Client, brokers: &BrokerAddresses) -> Vec<Self> {
+        let cluster = client.get_catalog_client().get_catalog().get_cluster_id();
+        let query = async |channel| {
+            let request = ListGatewaysRequest {
+                cluster: cluster.to_string(),
+            };
+            let response = GatewayRegistryClient::new(channel)
+                .list_gateways(request)
+                .await?;
+            Ok(response.into_inner())
+        };
+        let listing = brokers.query_channels(client.get_transport(), query, |listing| {
+            listing.is_rebuilding
+        });
+        let reports = listing.await.unwrap_or_default().gateways.into_iter();
+        let convert_report = |report: GatewayReport| Self {
+            id: report.id,
+            address: report.address,
+            state: if report.is_silent {
+                "silent"
+            } else {
+                "running"
+            },
+            timeline_count: report.timeline_count,
+            certificate_seconds: report.certificate_seconds,
+        };
+        reports.map(convert_report).collect()
+    }
+
+    pub(crate) fn diagnose_certificate(&self) -> Option<Finding> {
+        diagnose_certificate(
+            self.certificate_seconds?,
+            &format!("that of gateway {}", self.id),
+        )
+    }
+
+    /// Returns a table that starts with an empty line, unless there is no gateway.
+    pub(crate) fn format_gateways(gateways: &[Self]) -> Option<String> {
+        let rows = gateways.iter().map(|gateway| {
+            let Self {
+                id,
+                address,
+                state,
+                timeline_count,
+                ..
+            } = gateway;
+            format!(
+                "{id}\t{}\t{state}\t{timeline_count}",
+                address.escape_debug()
+            )
+        });
+        (!gateways.is_empty()).then(|| {
+            format!(
+                "\n{}",
+                format_table("GATEWAY\tADDRESS\tSTATE\tTIMELINES", rows)
+            )
+        })
+    }
 }

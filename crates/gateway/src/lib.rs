@@ -5,6 +5,7 @@ mod calls;
 mod failures;
 mod metrics;
 mod reads;
+mod reports;
 mod service;
 mod sessions;
 mod settings;
@@ -21,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use walbroker_client::{Client, ClientSettings};
 use walbroker_proto::format_error_chain;
+use walbroker_proto::v1::GatewayReport;
 use walbroker_service::ServiceContext;
 
 use self::metrics::Metrics;
@@ -61,8 +63,22 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
         sender
     });
     let writers = Writers::new(senders.collect());
+    let address = listener.local_addr()?;
+    let report = GatewayReport {
+        cluster: client
+            .get_catalog_client()
+            .get_catalog()
+            .get_cluster_id()
+            .to_string(),
+        id: settings.id.0,
+        address: address.to_string(),
+        ..GatewayReport::default()
+    };
+    let send_reports =
+        |broker| reports::send_reports(broker, report.clone(), metrics.clone(), context.clone());
+    let reporters = JoinSet::from_iter(settings.brokers.into_iter().map(send_reports));
     let routes = service::create_routes(client, writers, metrics, &context);
-    tracing::info!(address = %listener.local_addr()?, "the gateway is listening");
+    tracing::info!(%address, "the gateway is listening");
     context.readiness.set_ready(true);
     tokio::select! {
         result = transport.serve_routes(listener, routes, shutdown.cancelled()) => result?,
@@ -70,6 +86,7 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     }
     stop.cancel();
     tasks.join_all().await;
+    reporters.join_all().await;
     Ok(())
 }
 

@@ -11,8 +11,8 @@ use walbroker_service::listen_for_shutdown;
 use crate::output::{OutputArguments, format_optional, format_table};
 
 const INTRODUCTION: &str = "\
-This demo runs a cluster of real processes in a temporary directory. Under load, it kills and
-restarts a log node and the broker. A checker then judges the recorded history.
+This demo runs a cluster of real processes in a temporary directory. Under load through a
+gateway, it kills and restarts a log node and the broker. A checker then judges the history.
 ";
 
 pub(crate) async fn run_command(output: OutputArguments) -> anyhow::Result<()> {

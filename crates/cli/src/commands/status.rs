@@ -14,6 +14,7 @@ use walbroker_proto::v1::GetFleetHealthRequest;
 use walbroker_proto::{Transport, format_error_chain};
 
 use crate::brokers::BrokerAddresses;
+use crate::gateways::GatewayStatus;
 use crate::health::{
     CheckArguments, diagnose_broker_certificates, diagnose_own_certificate, format_findings,
     format_state, is_broker_certificate, query_best_broker, query_fleet_health,
@@ -49,6 +50,7 @@ struct FleetStatus<'a> {
     unfinished_change: Option<ChangeStatus>,
     outage: Option<Outage>,
     nodes: Vec<NodeStatus<'a>>,
+    gateways: Vec<GatewayStatus>,
 }
 
 /// The fields of [`FleetStatus`] that need no catalog.
@@ -103,9 +105,10 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         result => result?,
     };
     let catalog = client.get_catalog_client().get_catalog();
-    let (answer, certificate_findings) = tokio::join!(
+    let (answer, certificate_findings, gateways) = tokio::join!(
         query_fleet_health(&client, &arguments.brokers),
         diagnose_broker_certificates(&client, &arguments.brokers),
+        GatewayStatus::list_gateways(&client, &arguments.brokers),
     );
     let warning = (answer.as_ref().err()).map(|it| format!("the nodes' health is unknown: {it}"));
     let mut fleet = answer.unwrap_or_else(FleetHealth::from_broker_error);
@@ -114,6 +117,11 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         fleet.add_findings(certificate_findings);
     }
     fleet.add_findings(diagnose_own_certificate(&client));
+    fleet.add_findings(
+        gateways
+            .iter()
+            .filter_map(GatewayStatus::diagnose_certificate),
+    );
     let is_known = |node: &NodeHealth| node.diagnosis.state != HealthState::Unknown;
     let loads = (warning.is_none() && fleet.nodes.iter().all(is_known))
         .then(|| (fleet.nodes.iter().filter_map(|it| Some((it.id, it.load?)))).collect());
@@ -132,6 +140,7 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             .filter(|spec| spec.state != NodeState::Removed)
             .map(|spec| get_node_status(spec, &catalog, fleet.get_node(spec.id)))
             .collect(),
+        gateways,
     };
     let output_result = arguments.output.print_value(&status, format_fleet);
     arguments.check.check_state(status.health, output_result)
@@ -211,6 +220,7 @@ fn format_fleet(status: &FleetStatus) -> String {
             nodes.iter().map(format_node),
         ),
     ];
+    lines.extend(GatewayStatus::format_gateways(&status.gateways));
     lines.extend(format_findings(status.findings));
     let timelines = status.problem_timelines.iter();
     lines.extend(timelines.map(|timeline| format!("see: walbroker timeline status {timeline}")));

@@ -86,8 +86,20 @@ impl RoutedWriter {
         dispatch!(self, writer => writer.has_buffered_bytes(timeline))
     }
 
+    /// Returns why `timeline` does not open or commit.
+    pub fn explain_delay(&self, timeline: TimelineId) -> String {
+        match self {
+            Self::Direct(writer) => writer.get_replica_errors(timeline).to_string(),
+            Self::Gateway(writer) => writer.explain_delay(timeline).message,
+        }
+    }
+
     /// Returns the error for a `timeline` that has not opened or committed within `timeout`.
-    pub fn build_timeout_error(&self, timeline: TimelineId, timeout: Duration) -> ClientError {
+    pub(super) fn build_timeout_error(
+        &self,
+        timeline: TimelineId,
+        timeout: Duration,
+    ) -> ClientError {
         match self {
             Self::Direct(writer) => ClientError::NoQuorum {
                 timeline,

@@ -18,7 +18,9 @@ fn get_example_path(name: &str) -> PathBuf {
 
 #[tokio::test]
 async fn example_configs_start_nodes_that_export_every_monitored_metric() {
-    let mut cluster = TestCluster::create(|settings| settings.use_tls = true).await;
+    let mut cluster =
+        TestCluster::create(|settings| (settings.use_tls, settings.gateway_count) = (true, 1))
+            .await;
     // The cluster's flags override every address and path of the examples.
     for node in cluster.iter_nodes_mut() {
         let path = get_example_path(&format!("config/{}.toml", node.name.get_subcommand()));

@@ -52,6 +52,7 @@ define_scenario_tests! {
     rack_bounces_skip_no_upload: "rack-bounce",
     streams_leave_a_silent_rack: "source-loss",
     promises_hold_under_random_faults: "mixed",
+    clients_of_gateways_lose_and_repeat_no_record: "gateway-loss",
     #[ignore] stalls_are_measured_when_a_whole_rack_fails: "rack-loss",
     #[ignore] surge_of_one_tenant_fails_no_append_of_another: "overload",
     #[ignore] bulk_writer_fails_no_quiet_append: "bulk-neighbour",

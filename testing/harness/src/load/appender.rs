@@ -1,11 +1,14 @@
 //! Appends the records that are due, and records what becomes of each.
 
 use std::ops::{Index, IndexMut, Range};
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
-use walbroker_catalog::CatalogError;
-use walbroker_client::{BatchWriter, ClientError};
+use tokio::sync::watch;
+use walbroker_catalog::{Catalog, CatalogError};
+use walbroker_client::ClientError;
+use walbroker_client::internal::RoutedWriter;
 use walbroker_client_core::writer::{WriterError, WriterEvent};
 use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::protocol::Refusal;
@@ -72,7 +75,8 @@ impl IndexMut<TimelineIndex> for TimelineStates<'_> {
 
 /// The timelines of one writer process.
 pub(super) struct Appender<'a> {
-    pub(super) writer: BatchWriter,
+    pub(super) writer: RoutedWriter,
+    catalog: watch::Receiver<Arc<Catalog>>,
     pub(super) history: HistoryWriter,
     /// Differs for each writer process of the run.
     seed: u64,
@@ -92,7 +96,8 @@ impl<'a> Appender<'a> {
         plan: &'a Plan,
         timelines: &[TimelineIndex],
         seed: u64,
-        writer: BatchWriter,
+        writer: RoutedWriter,
+        catalog: watch::Receiver<Arc<Catalog>>,
         history: HistoryWriter,
     ) -> Self {
         let mut positions = vec![u32::MAX; plan.timelines.len()];
@@ -112,6 +117,7 @@ impl<'a> Appender<'a> {
         let states = (0..).zip(timelines).map(create_state).collect();
         Self {
             writer,
+            catalog,
             history,
             seed,
             timelines: TimelineStates { positions, states },
@@ -181,7 +187,13 @@ impl<'a> Appender<'a> {
     }
 
     fn start_election(&mut self, now: Micros, index: TimelineIndex) {
-        match self.writer.open_timeline(self.timelines[index].id) {
+        // A gateway would call a timeline unknown whose creation is still in progress.
+        let id = self.timelines[index].id;
+        let lookup = self.catalog.borrow().require_timeline(id).map(drop);
+        match lookup
+            .map_err(Into::into)
+            .and_then(|()| self.writer.open_timeline(id))
+        {
             Ok(()) => {}
             Err(ClientError::Catalog(CatalogError::UnknownTimeline(_))) => {
                 self.unknown_timelines.push(index)
@@ -364,7 +376,7 @@ impl<'a> Appender<'a> {
         for id in timelines {
             let error = format!(
                 "not committed when the run ended: {}",
-                self.writer.get_replica_errors(id)
+                self.writer.explain_delay(id)
             );
             self.close_timeline(now, get_timeline_index(id), FailureCause::Error(error));
         }

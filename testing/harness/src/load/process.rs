@@ -11,7 +11,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
-use walbroker_client::{BatchWriter, Client, ClientSettings, WriterOptions};
+use walbroker_client::internal::RoutedWriter;
+use walbroker_client::{BatchWriter, Client, ClientSettings, GatewayClient, WriterOptions};
 use walbroker_client_core::writer::WriterEvent;
 use walbroker_core::{Lsn, TimelineId};
 
@@ -47,6 +48,9 @@ pub struct WriterProcessSettings {
     /// The number of writer processes that the run has started before this one
     #[arg(long)]
     pub process_number: u64,
+    /// The gateways through which it appends
+    #[arg(id = "gateway_addresses", long = "gateways", value_delimiter = ',')]
+    pub gateways: Vec<String>,
     #[command(flatten)]
     pub client: ClientSettings,
 }
@@ -98,11 +102,12 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
         evidence_directory,
         writer_index,
         process_number,
-        client,
+        gateways,
+        client: client_settings,
     } = settings;
     let manifest = Manifest::read_writer_file(&evidence_directory)?;
     let plan = manifest.build_plan()?;
-    let client = Client::connect(&client).await?;
+    let client = Client::connect(&client_settings).await?;
     let history = HistoryWriter::create(
         &evidence_directory.join(format!("writer-{writer_index}-{process_number}.history")),
     )?;
@@ -115,12 +120,25 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
     let timelines: Vec<_> = owned.map(|(index, _)| index).collect();
     // It has no lookups, because the schedule opens a timeline without waiting for its creation.
     let catalog = client.get_catalog_client().subscribe();
-    let writer = BatchWriter::new(client.get_transport().clone(), catalog, options);
+    let writer = if plan.scenario.uses_gateways(writer_index) {
+        let gateways = GatewayClient::new(
+            gateways,
+            &client_settings.transport,
+            client_settings.timeout,
+        )?;
+        RoutedWriter::Gateway(gateways.create_batch_writer())
+    } else {
+        RoutedWriter::Direct(BatchWriter::new(
+            client.get_transport().clone(),
+            catalog.clone(),
+            options,
+        ))
+    };
     let mut process = WriterProcess {
         plan: &plan,
         client: &client,
         read_thread: ReadThread::start(&client)?,
-        appender: Appender::new(&plan, &timelines, seed, writer, history),
+        appender: Appender::new(&plan, &timelines, seed, writer, catalog, history),
         timelines,
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
         last_active_timeline: None,

@@ -1,6 +1,7 @@
 //! The nodes of a scenario, as processes on this machine.
 
 use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -136,6 +137,17 @@ impl LocalFleet {
             transport: cluster.create_transport_settings(Identity::Admin)?,
             ..ClientSettings::new(cluster.get_store_settings())
         })
+    }
+
+    /// Returns the gateways of each writer that uses them. Writer `i` starts with gateway `i % count`.
+    pub(super) fn assign_gateways(&self, scenario: &Scenario) -> BTreeMap<u32, Vec<String>> {
+        let list_addresses = |index| {
+            let mut addresses = self.cluster.borrow().get_gateway_addresses();
+            addresses.rotate_left((index % scenario.fleet.gateways) as usize);
+            (index, addresses)
+        };
+        let indexes = (0..scenario.load.writers).filter(|&index| scenario.uses_gateways(index));
+        indexes.map(list_addresses).collect()
     }
 
     pub(super) fn list_nodes(&self) -> Vec<(ProcessId, NodeId)> {

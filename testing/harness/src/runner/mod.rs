@@ -81,6 +81,7 @@ pub async fn run_scenario(settings: RunSettings) -> Result<()> {
     let evidence_directory = directory.join(EVIDENCE_DIRECTORY);
     let coordinator =
         Coordinator::connect(&settings, &evidence_directory, client_settings, manifest).await?;
+    coordinator.writers.borrow_mut().gateway_addresses = fleet.assign_gateways(&scenario);
     let injector = Injector::install(&fleet, &coordinator)?;
     let run = async {
         (settings.report_progress)("starting the nodes");

@@ -20,6 +20,8 @@ pub(super) struct Writers {
     pub(super) upgraded_binaries: BTreeMap<u32, PathBuf>,
     /// The `--nodes` of each index that does not use the store.
     pub(super) node_addresses: BTreeMap<u32, Vec<String>>,
+    /// The `--gateways` of each index that appends through them.
+    pub(super) gateway_addresses: BTreeMap<u32, Vec<String>>,
     binary: PathBuf,
     evidence_directory: PathBuf,
     client: ClientSettings,
@@ -33,6 +35,7 @@ impl Writers {
             environments: BTreeMap::new(),
             upgraded_binaries: BTreeMap::new(),
             node_addresses: BTreeMap::new(),
+            gateway_addresses: BTreeMap::new(),
             binary: binary.to_owned(),
             evidence_directory: evidence_directory.to_owned(),
             client,
@@ -68,6 +71,9 @@ impl Writers {
                 .iter()
                 .map(|endpoint| format!("--store-endpoint={endpoint}")),
         );
+        if let Some(addresses) = self.gateway_addresses.get(&index) {
+            command.arg(format!("--gateways={}", addresses.join(",")));
+        }
         if let Some(addresses) = self.node_addresses.get(&index) {
             command.arg(format!("--nodes={}", addresses.join(",")));
         }

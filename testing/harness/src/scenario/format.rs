@@ -190,6 +190,8 @@ pub struct TimelineClass {
     /// may overflow with no fault.
     pub allow_overflow: bool,
     pub tenant: u32,
+    /// Whether its writers append through the gateways.
+    pub gateway: bool,
     /// The indexes of writer processes that are reserved for the classes that name them.
     pub writers: Vec<u32>,
 }
@@ -217,6 +219,7 @@ impl Default for TimelineClass {
             allow_refusal: false,
             allow_overflow: false,
             tenant: 0,
+            gateway: false,
             writers: Vec::new(),
         }
     }

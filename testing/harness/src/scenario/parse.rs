@@ -238,6 +238,14 @@ impl Scenario {
             writers.iter().all(|&index| index < self.load.writers),
             "writers has an index that is not below load.writers"
         );
+        ensure!(
+            !class.gateway || self.fleet.gateways > 0,
+            "gateway needs fleet.gateways"
+        );
+        ensure!(
+            class.gateway || !writers.iter().any(|&index| self.uses_gateways(index)),
+            "it shares a writer process with a class that has gateway = true: give one of them its own writers"
+        );
         class
             .lifetime
             .map_or(Ok(()), |lifetime| validate_duration("lifetime", lifetime))?;

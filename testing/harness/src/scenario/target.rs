@@ -129,6 +129,12 @@ impl Scenario {
             .collect()
     }
 
+    /// Returns whether the writer process `index` appends through the gateways.
+    pub fn uses_gateways(&self, index: u32) -> bool {
+        let mut classes = self.classes.values();
+        classes.any(|class| class.gateway && self.list_writers(class).contains(&index))
+    }
+
     /// Returns the processes that `targets` select, sorted and without duplicates.
     pub fn resolve_targets(&self, targets: &[Target]) -> Vec<ProcessId> {
         let is_selected = |process: &ProcessId, target: &Target| match *target {

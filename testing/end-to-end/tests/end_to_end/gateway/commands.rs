@@ -1,7 +1,9 @@
-//! The command line with a tenant's certificate.
+//! The command line and gateways.
+
+use serde_json::json;
 
 use super::*;
-use crate::support::{build_command, expect_failure, expect_success};
+use crate::support::{build_command, expect_failure, expect_success, wait_until};
 
 #[tokio::test]
 async fn tenant_appends_reads_and_writes_pages_through_a_gateway() {
@@ -99,4 +101,38 @@ async fn command_names_the_unreachable_gateway_and_an_administrator_needs_none()
         &format!("gateway {address}: "),
     )
     .await;
+}
+
+#[tokio::test]
+async fn status_lists_running_and_silent_gateways_but_no_stopped_one() {
+    let mut cluster = start_cluster().await;
+    let timeline = create_timeline(&cluster).await;
+    open_timeline(&mut connect_stub(&cluster, 1, WRITER), &timeline).await;
+    let addresses = cluster.get_gateway_addresses();
+    let build_entry = |id: usize, state, timeline_count| json!({"id": id, "address": addresses[id - 1], "state": state, "timeline_count": timeline_count});
+    let wait_for_list = async |cluster: &TestCluster, expected| {
+        let is_listed =
+            async || cluster.run_json_command(&["status"]).await["gateways"] == expected;
+        wait_until("status lists the gateways", is_listed).await;
+    };
+    wait_for_list(
+        &cluster,
+        json!([build_entry(1, "running", 1), build_entry(2, "running", 0)]),
+    )
+    .await;
+    assert!(
+        cluster
+            .run_command(&["status"])
+            .await
+            .contains(&addresses[1])
+    );
+    cluster
+        .stop_node(NodeName::Gateway(NodeId(1)))
+        .await
+        .unwrap();
+    cluster
+        .get_node_mut(NodeName::Gateway(NodeId(2)))
+        .kill_process()
+        .unwrap();
+    wait_for_list(&cluster, json!([build_entry(2, "silent", 0)])).await;
 }

@@ -1,0 +1,99 @@
+//! The gateways that have reported recently, for `status`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tonic::{Request, Response, Status};
+use walbroker_core::{ClusterId, NodeId};
+use walbroker_proto::catalog::parse_id;
+use walbroker_proto::v1::gateway_registry_server::{GatewayRegistry, GatewayRegistryServer};
+use walbroker_proto::v1::{
+    GatewayReport, ListGatewaysRequest, ListGatewaysResponse, ReportGatewayResponse,
+};
+use walbroker_proto::{Identity, Transport};
+
+use crate::Broker;
+use crate::access::authorize_fleet_view;
+
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const EXPIRY_TIMEOUT: Duration = Duration::from_mins(10);
+/// With these limits, a listing stays below 4 MiB.
+const MAX_GATEWAY_COUNT: usize = 16_384;
+const MAX_REQUEST_BYTES: usize = 200;
+
+/// Gateways may share an id, as the replicas of one deployment do.
+type GatewayKey = (ClusterId, NodeId, String);
+
+pub(crate) struct RegistryService {
+    broker: Broker,
+    transport: Transport,
+    reports: Mutex<BTreeMap<GatewayKey, (Instant, GatewayReport)>>,
+}
+
+pub(crate) fn create_service(
+    broker: Broker,
+    transport: Transport,
+) -> GatewayRegistryServer<RegistryService> {
+    let service = RegistryService {
+        broker,
+        transport,
+        reports: Mutex::default(),
+    };
+    GatewayRegistryServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES)
+}
+
+#[tonic::async_trait]
+impl GatewayRegistry for RegistryService {
+    async fn report_gateway(
+        &self,
+        request: Request<GatewayReport>,
+    ) -> Result<Response<ReportGatewayResponse>, Status> {
+        let (identity, report) = (self.transport.get_identity(&request)?, request.into_inner());
+        let id = NodeId(report.id);
+        if ![Identity::Gateway(id), Identity::Unrestricted].contains(&identity) {
+            return Err(Status::permission_denied(format!(
+                "the certificate of {identity} does not permit reporting as gateway {id}"
+            )));
+        }
+        let key = (
+            parse_id("cluster", &report.cluster)?,
+            id,
+            report.address.clone(),
+        );
+        let mut reports = self.reports.lock();
+        if reports.remove(&key).is_none() {
+            reports.retain(|_, (time, _)| time.elapsed() < EXPIRY_TIMEOUT);
+        }
+        if reports.len() >= MAX_GATEWAY_COUNT {
+            return Err(Status::resource_exhausted(format!(
+                "{MAX_GATEWAY_COUNT} gateways are listed"
+            )));
+        }
+        if !report.is_stopping {
+            reports.insert(key, (Instant::now(), report));
+        }
+        Ok(Response::new(ReportGatewayResponse {}))
+    }
+
+    async fn list_gateways(
+        &self,
+        request: Request<ListGatewaysRequest>,
+    ) -> Result<Response<ListGatewaysResponse>, Status> {
+        authorize_fleet_view(self.transport.get_identity(&request)?)?;
+        let cluster: ClusterId = parse_id("cluster", &request.get_ref().cluster)?;
+        let reports = self.reports.lock();
+        let gateways = reports
+            .iter()
+            .filter(|(key, (time, _))| key.0 == cluster && time.elapsed() < EXPIRY_TIMEOUT)
+            .map(|(_, (time, report))| GatewayReport {
+                is_silent: time.elapsed() >= SILENCE_TIMEOUT,
+                ..report.clone()
+            });
+        Ok(Response::new(ListGatewaysResponse {
+            gateways: gateways.collect(),
+            is_rebuilding: self.broker.is_rebuilding(),
+        }))
+    }
+}

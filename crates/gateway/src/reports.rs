@@ -1,0 +1,46 @@
+//! Tells the brokers that this gateway runs.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use walbroker_proto::Identity;
+use walbroker_proto::v1::GatewayReport;
+use walbroker_proto::v1::gateway_registry_client::GatewayRegistryClient;
+use walbroker_service::ServiceContext;
+
+use crate::metrics::Metrics;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Sends `report` with current values to the broker at `address`, until the shutdown.
+pub(crate) async fn send_reports(
+    address: String,
+    mut report: GatewayReport,
+    metrics: Metrics,
+    context: ServiceContext,
+) {
+    let (transport, mut channel) = (&context.transport, None);
+    let connect = || {
+        transport
+            .create_lazy_channel(&address, Identity::Broker)
+            .ok()
+    };
+    while let Some(current) = channel.take().or_else(connect) {
+        report.timeline_count = metrics.open_timelines.get() as u64;
+        report.certificate_seconds = transport.get_certificate_seconds();
+        report.is_stopping = context.shutdown.is_cancelled();
+        let mut client = GatewayRegistryClient::new(current.clone());
+        // A connection to a machine that has lost power would hang for minutes.
+        if timeout(REQUEST_TIMEOUT, client.report_gateway(report.clone()))
+            .await
+            .is_ok()
+        {
+            channel = Some(current);
+        }
+        if report.is_stopping {
+            return;
+        }
+        _ = timeout(REPORT_INTERVAL, context.shutdown.cancelled()).await;
+    }
+}
