@@ -116,7 +116,7 @@ impl SegmentReader {
     async fn learn_digest(&self, key: String, segment_size: SegmentSize) -> Result<(), StoreError> {
         let digest = self
             .store
-            .read_digest(&key, segment_size.to_bytes())
+            .read_declared_digest(&key, segment_size.to_bytes())
             .await?;
         self.confirm_digest(ObjectReference { key, digest }).await
     }

@@ -1,9 +1,10 @@
-//! Recognizes an object by its length and checksum, with one small read.
+//! Recognizes an object by its length and checksum.
 
 use walbroker_core::store_verification::ObjectDigest;
 
 use crate::keys::parse_segment_key;
 use crate::segments::hash_checksums;
+use crate::store::ObjectPart;
 use crate::{RemoteStore, StoreError};
 
 /// Every kind of object but a segment ends in a checksum of this size.
@@ -47,27 +48,44 @@ impl RemoteStore {
                 Err(StoreError::UnconfirmedAbsence { key })
             }
             Err(StoreError::NotFound { .. } | StoreError::MissingChecksums { .. }) => Ok(false),
-            result => Ok(result? == object.digest),
+            result => Ok(result?.0 == object.digest),
         }
     }
 
-    /// Returns the digest of `key`. Its checksum is valid only if the object has `expected_bytes`.
-    ///
-    /// It sends a ranged GET, because the reply to a HEAD has no error code.
+    /// Returns the digest of `key`. Its checksum is valid only if the object has `expected_bytes`,
+    /// and is 0 for a segment that was damaged on its way to the store.
     pub async fn read_digest(
         &self,
         key: &str,
         expected_bytes: u64,
     ) -> Result<ObjectDigest, StoreError> {
-        self.read_suffix_digest(key, expected_bytes, 0).await
+        let (mut digest, part) = self.read_suffix_digest(key, expected_bytes, 0).await?;
+        if let Some(part) = part.filter(|_| parse_segment_key(key).is_some())
+            && !self.is_segment_intact(key, &part).await?
+        {
+            digest.checksum = 0;
+        }
+        Ok(digest)
     }
 
+    /// Like [`Self::read_digest`], but always with one small read. It returns what a segment's uploader
+    /// has sent, which permits no replica to discard its bytes.
+    pub async fn read_declared_digest(
+        &self,
+        key: &str,
+        expected_bytes: u64,
+    ) -> Result<ObjectDigest, StoreError> {
+        Ok(self.read_suffix_digest(key, expected_bytes, 0).await?.0)
+    }
+
+    /// Also returns the reply, unless the object ends before the range. It sends a ranged GET,
+    /// because the reply to a HEAD has no error code.
     async fn read_suffix_digest(
         &self,
         key: &str,
         expected_bytes: u64,
         first_block: u32,
-    ) -> Result<ObjectDigest, StoreError> {
+    ) -> Result<(ObjectDigest, Option<ObjectPart>), StoreError> {
         let trailer_range = expected_bytes.saturating_sub(TRAILER_BYTES)..expected_bytes.max(1);
         let part = match self.read_part(key, Some(trailer_range)).await {
             Err(error) if error.is_invalid_range() => {
@@ -76,7 +94,9 @@ impl RemoteStore {
                     byte_count,
                     checksum: 0,
                 };
-                return (byte_count < expected_bytes).then_some(digest).ok_or(error);
+                return (byte_count < expected_bytes)
+                    .then_some((digest, None))
+                    .ok_or(error);
             }
             result => result?,
         };
@@ -84,10 +104,11 @@ impl RemoteStore {
             Some(_) => hash_checksums(&self.read_checksums(key, &part).await?, first_block),
             None => parse_trailer(&part.data),
         };
-        Ok(ObjectDigest {
+        let digest = ObjectDigest {
             byte_count: part.object_bytes,
             checksum,
-        })
+        };
+        Ok((digest, Some(part)))
     }
 }
 

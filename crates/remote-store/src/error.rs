@@ -69,9 +69,9 @@ pub enum StoreError {
         supported: u32,
     },
     #[error(
-        "the object store {store} ignores conditional writes (If-None-Match), so it cannot hold a cluster"
+        "the object store {store} would lose data, because it {defects}. Upgrade it or use another: see \"The object store\" in docs/deployment.md"
     )]
-    NoConditionalWrites { store: String },
+    UnsafeStore { store: String, defects: String },
     #[error(
         "the object store {store} holds no cluster catalog: check --store, or run `walbroker cluster init`"
     )]
@@ -167,6 +167,12 @@ impl StoreError {
         matches!(self, Self::Request { cause, .. }
             if find_response_body(cause).contains("<Code>InvalidRange</Code>")
                 || cause.to_string().contains("Requested range was invalid"))
+    }
+
+    /// Returns whether the store has refused a PUT whose body differs from its checksum.
+    pub(crate) fn is_checksum_refusal(&self) -> bool {
+        // S3 answers `BadDigest`, and some other stores `InvalidDigest`.
+        matches!(self, Self::Request { cause, .. } if find_response_body(cause).contains("Digest</Code>"))
     }
 
     pub(crate) fn from_request(key: &str, cause: object_store::Error) -> Self {

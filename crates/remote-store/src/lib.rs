@@ -54,6 +54,7 @@ mod suspension;
 mod tail_deletion;
 mod tail_index;
 mod tails;
+mod upload_checksums;
 mod write_counter;
 
 pub use adoption::AdoptionSource;

@@ -1,33 +1,15 @@
 //! Small writes that test the store itself.
 
 use bytes::Bytes;
-use object_store::{PutMode, PutOptions};
+use object_store::PutOptions;
 use walbroker_core::NodeId;
 
-use crate::keys::{CHECKPOINTS_PREFIX, PROBES_PREFIX, SEGMENTS_PREFIX, format_probe_key};
+use crate::keys::{CHECKPOINTS_PREFIX, SEGMENTS_PREFIX, format_probe_key};
 use crate::{RemoteStore, StoreError};
 
 const RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
 
 impl RemoteStore {
-    /// Fails with [`StoreError::NoConditionalWrites`] if a conditional create overwrites an object.
-    /// The first conditional create of each handle runs this check by itself.
-    pub async fn check_conditional_writes(&self) -> Result<(), StoreError> {
-        let key = format!("{PROBES_PREFIX}conditional-write");
-        for _ in 0..2 {
-            match self
-                .send_put(&key, Bytes::from_static(b"probe"), PutMode::Create.into())
-                .await
-            {
-                Err(StoreError::Conflict { .. }) => return Ok(()),
-                result => result?,
-            }
-        }
-        Err(StoreError::NoConditionalWrites {
-            store: self.get_location().to_owned(),
-        })
-    }
-
     /// Writes a random nonce, to learn whether the store accepts writes from this process.
     pub async fn probe_write(&self, node: NodeId) -> Result<(), StoreError> {
         self.validate_store().await?;

@@ -20,7 +20,13 @@ use crate::{CreateOutcome, ObjectReference, RemoteStore, StoreError};
 
 const CHECKSUMS_ATTRIBUTE: Attribute =
     Attribute::Metadata(std::borrow::Cow::Borrowed("walbroker-checksums-v1"));
+/// Marks a segment whose store has verified it on arrival. A directory and 0.5.0 set none.
+const VERIFIED_ATTRIBUTE: Attribute =
+    Attribute::Metadata(std::borrow::Cow::Borrowed("walbroker-verified"));
 const CHECKSUM_DIGITS: usize = 8;
+/// The bytes of unverified segments that one store handle reads at a time.
+pub(crate) const MAX_COMPARISON_BYTES: u64 = 16 << 20;
+const COMPARISON_READ_BYTES: u64 = 2 << 20;
 
 /// At most 128 blocks keep the header at half of S3's 2 KiB limit on metadata.
 fn get_block_bytes(segment_size: SegmentSize) -> u64 {
@@ -103,7 +109,11 @@ impl RemoteStore {
         let segment_size = SegmentSize::try_from(data.len() as u64)
             .map_err(|error| StoreError::InvalidRequest(error.to_string()))?;
         let checksums = format_checksums(&data, get_block_bytes(segment_size));
-        let attributes = Attributes::from_iter([(CHECKSUMS_ATTRIBUTE, checksums.clone())]);
+        // The create fails on a store that does not verify uploads.
+        let attributes = Attributes::from_iter([
+            (CHECKSUMS_ATTRIBUTE, checksums.clone()),
+            (VERIFIED_ATTRIBUTE, "1".to_owned()),
+        ]);
         let key = format_segment_key(timeline, index);
         let outcome = self
             .create_object_with_attributes(&key, data, attributes)
@@ -184,6 +194,36 @@ impl RemoteStore {
             }),
             result => Ok(result?.data),
         }
+    }
+
+    /// Returns whether the checksums of segment `key`, of which `part` has been read, describe its
+    /// stored bytes. It reads them all, unless the store has verified them on arrival.
+    pub(crate) async fn is_segment_intact(
+        &self,
+        key: &str,
+        part: &ObjectPart,
+    ) -> Result<bool, StoreError> {
+        if part.attributes.get(&VERIFIED_ATTRIBUTE).is_some() {
+            return Ok(true);
+        }
+        let Ok(segment_size) = SegmentSize::try_from(part.object_bytes) else {
+            return Ok(false);
+        };
+        let read_bytes =
+            COMPARISON_READ_BYTES.clamp(get_block_bytes(segment_size), part.object_bytes);
+        let permit_count = read_bytes.min(MAX_COMPARISON_BYTES) as u32;
+        let _permits = self
+            .get_comparison_permits()
+            .acquire_many(permit_count)
+            .await;
+        for offset in (0..part.object_bytes).step_by(read_bytes as usize) {
+            let read = || self.read_segment_part(key, segment_size, offset..offset + read_bytes);
+            match retry_corrupt_read(read).await {
+                Err(StoreError::Corrupt { .. }) => return Ok(false),
+                result => _ = result?,
+            }
+        }
+        Ok(true)
     }
 
     async fn read_segment_part(

@@ -4,13 +4,14 @@ use std::fmt;
 use std::path::Path;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 
 use crate::StoreError;
 use crate::connections::ConnectionPools;
+use crate::upload_checksums::build_client;
 
 /// A hung PUT of a 16 MiB segment then fails after 10 s, which leaves time for two more attempts
 /// within the 30 s upload promise.
@@ -100,10 +101,6 @@ impl StoreSettings {
         let prefix = object_store::path::Path::parse(prefix).map_err(|error| to_error(&error))?;
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
-            .with_http_connector(pools.clone())
-            // The signed CRC header protects the body at a tenth of the CPU cost of SHA-256.
-            .with_checksum_algorithm(Checksum::CRC64NVME)
-            .with_unsigned_payload(true)
             // `object_store` panics if a `DeleteObjects` reply names a key that it did not send.
             .with_disable_bulk_delete(true)
             // `RemoteStore` applies timeouts by body size. This one only bounds a listing's page.
@@ -152,7 +149,7 @@ impl StoreSettings {
                 return Err(to_error(&format!("{name} starts or ends with whitespace")));
             }
         }
-        let client = builder.build().map_err(|error| to_error(&error))?;
+        let client = build_client(builder, pools).map_err(|error| to_error(&error))?;
         Ok(Box::new(PrefixStore::new(client, prefix)))
     }
 

@@ -1,6 +1,7 @@
 //! Requests to the object store, each with a timeout and within a retry budget.
 
 mod budget;
+mod validation;
 
 use std::error::Error;
 use std::ops::Range;
@@ -17,7 +18,7 @@ use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use walbroker_catalog::CatalogPosition;
 use walbroker_core::retry_budget::TRIAL_INTERVAL;
 use walbroker_core::{CatalogVersion, ClusterId};
@@ -25,6 +26,7 @@ use walbroker_core::{CatalogVersion, ClusterId};
 use self::budget::{
     MAX_SMALL_BODY_BYTES, MAX_WAIT_COUNT, RETRY_TIMEOUT_FACTOR, RequestBudgets, RequestKind,
 };
+use self::validation::StoreDefects;
 use crate::blocking::run_blocking;
 use crate::checkpoints::PageListBudget;
 use crate::connections::ConnectionPools;
@@ -34,6 +36,7 @@ use crate::identity::IdentityState;
 use crate::keys::PROBES_PREFIX;
 use crate::pending_uploads::PendingUploads;
 use crate::permissions::put_file;
+use crate::segments::MAX_COMPARISON_BYTES;
 use crate::{StoreError, StoreSettings, Suspension};
 
 /// The body size that doubles a request's timeout.
@@ -97,8 +100,10 @@ struct Shared {
     is_location_confirmed: AtomicBool,
     suspension: Suspension,
     page_list_budget: PageListBudget,
-    /// Set once the store has passed the checks that precede the first conditional create.
-    validation: OnceCell<()>,
+    /// Set once the store has answered the checks that precede the first conditional create.
+    validation: OnceCell<StoreDefects>,
+    /// One for each byte that comparisons of stored segments may hold in memory.
+    comparison_permits: Semaphore,
     pending_uploads: PendingUploads,
 }
 
@@ -162,6 +167,7 @@ impl RemoteStore {
             suspension: Suspension::default(),
             page_list_budget: PageListBudget::default(),
             validation: OnceCell::new(),
+            comparison_permits: Semaphore::new(MAX_COMPARISON_BYTES as usize),
             pending_uploads: PendingUploads::default(),
         };
         Ok(Self {
@@ -205,6 +211,10 @@ impl RemoteStore {
 
     pub(crate) fn get_pending_uploads(&self) -> &PendingUploads {
         &self.shared.pending_uploads
+    }
+
+    pub(crate) fn get_comparison_permits(&self) -> &Semaphore {
+        &self.shared.comparison_permits
     }
 
     /// Returns the state that this handle shares with the task that checks the store.
@@ -277,14 +287,11 @@ impl RemoteStore {
         self.shared.suspension.require_inactive()?;
         let validation = self.shared.validation.get_or_try_init(|| async {
             self.confirm_positions().await?;
-            // The probes must not write to a copy, and a new identity needs conditional writes.
-            let has_identity =
-                self.find_store_id().is_some() || self.check_identity().await?.is_some();
-            self.check_conditional_writes().await?;
-            if !has_identity {
-                self.establish_identity().await?;
+            // The probes must not write to a copy.
+            if self.find_store_id().is_none() {
+                self.check_identity().await?;
             }
-            Ok::<_, StoreError>(())
+            self.start_validation().await
         });
         // Callers queue on the cell, so each needs a timeout of its own.
         let timeout = self.shared.timeout;
@@ -292,10 +299,20 @@ impl RemoteStore {
             key: PROBES_PREFIX.to_owned(),
             timeout,
         };
-        tokio::time::timeout(timeout, validation)
-            .await
-            .map_err(to_error)?
-            .copied()
+        let result = tokio::time::timeout(timeout, validation).await;
+        let defects = result.map_err(to_error)??.clone().await;
+        if !defects.is_empty() {
+            return Err(StoreError::UnsafeStore {
+                store: self.get_location().to_owned(),
+                defects: defects.join(", and "),
+            });
+        }
+        // A new identity needs conditional writes.
+        if self.find_store_id().is_none() {
+            let result = tokio::time::timeout(timeout, self.establish_identity()).await;
+            result.map_err(to_error)??;
+        }
+        Ok(())
     }
 
     /// Creates `key` unless it exists. `Ok` proves that the store holds exactly `data`, and

@@ -392,7 +392,7 @@ async fn check_store(store: &RemoteStore, cached: &Catalog) -> Result<(), StoreE
         Ok(Err(
             error @ (StoreError::WrongStore { .. }
             | StoreError::WrongIdentity { .. }
-            | StoreError::NoConditionalWrites { .. }),
+            | StoreError::UnsafeStore { .. }),
         )) => Err(error),
         _ => Ok(()),
     }

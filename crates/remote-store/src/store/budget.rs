@@ -23,7 +23,7 @@ pub(super) const RETRY_TIMEOUT_FACTOR: u32 = 2;
 /// A request fails after it has waited this many times [`TRIAL_INTERVAL`] for the budget.
 pub(super) const MAX_WAIT_COUNT: u32 = 4;
 /// Some stores limit the rate of writes to one key, and a whole fleet probes after an outage.
-const PROBE_KEY_COUNT: u8 = 64;
+pub(super) const PROBE_KEY_COUNT: u8 = 64;
 /// A failure that no request repeats for this long has ended, as when an upload lease moved away.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(15);
 

@@ -309,6 +309,35 @@ async fn alarm_is_shown_until_its_remedy_is_applied() {
 }
 
 #[tokio::test]
+async fn replicas_keep_a_segment_whose_unverified_upload_was_damaged() {
+    let mut fixture = Fixture::start_with_settings(|settings| {
+        // Without a checkpoint, no replica trims before the damage.
+        (settings.store, settings.page_server_count) = (None, 1);
+    })
+    .await;
+    let page_server = (fixture.cluster.iter_nodes_mut())
+        .find(|node| matches!(node.name, NodeName::PageServer(_)));
+    page_server.unwrap().kill_process().unwrap();
+    let key = format_segment_key(fixture.timeline.parse().unwrap(), SegmentIndex(0));
+    let path = (fixture.cluster.get_settings().directory.join("store")).join(key);
+    fixture.append_bytes(SEGMENT_BYTES).await;
+    wait_until("the segment is stored", async || path.exists()).await;
+    let mut data = vec![0; SEGMENT_BYTES];
+    data[1000] ^= 1;
+    std::fs::write(&path, data).unwrap();
+    for node in LOG_NODES {
+        fixture.cluster.stop_node(node).await.unwrap();
+        fixture.cluster.start_node(node).await.unwrap();
+    }
+    fixture.wait_for_finding(Cause::SegmentMismatch, None).await;
+    std::fs::remove_file(&path).unwrap();
+    wait_until("the intact segment is stored", async || {
+        std::fs::read(&path).is_ok_and(|data| data == vec![0; SEGMENT_BYTES])
+    })
+    .await;
+}
+
+#[tokio::test]
 #[ignore = "needs user namespaces, to mount small file systems"]
 async fn other_files_on_the_disk_explain_failed_appends() {
     const SCRIPT: &str = r#"mount -t tmpfs -o size=128m,mode=700 tmpfs "$0" && exec "$@""#;

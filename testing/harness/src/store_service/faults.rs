@@ -38,15 +38,25 @@ pub enum StoreFault {
     FalseAbsence,
     /// Lets a conditional PUT overwrite, as a store without conditional writes does.
     IgnoredCondition,
+    /// Tests the condition of a PUT on its arrival, and stores the object this much later.
+    NonAtomicCreate(#[serde(with = "humantime_serde")] Duration),
+    /// Verifies only the `Content-MD5` of a PUT. Other faults apply too.
+    IgnoredCrc,
+    /// Verifies no checksum of a PUT. Other faults apply too.
+    IgnoredChecksums,
 }
 
 impl StoreFault {
     fn is_applicable(self, method: RequestMethod) -> bool {
         match self {
             Self::Latency(_) | Self::Stall | Self::Refusal | Self::LostReply => true,
-            Self::Bandwidth(_) | Self::Conflict | Self::LatePut(_) | Self::IgnoredCondition => {
-                method == RequestMethod::Put
-            }
+            Self::Bandwidth(_)
+            | Self::Conflict
+            | Self::LatePut(_)
+            | Self::IgnoredCondition
+            | Self::NonAtomicCreate(_)
+            | Self::IgnoredCrc
+            | Self::IgnoredChecksums => method == RequestMethod::Put,
             Self::FalseAbsence | Self::CorruptFirstGet => method == RequestMethod::Get,
             Self::BrokenBody => matches!(method, RequestMethod::Put | RequestMethod::Get),
         }

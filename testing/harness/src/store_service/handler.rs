@@ -7,13 +7,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use s3s::auth::{S3Auth, SecretKey};
-use s3s::checksum::ChecksumHasher;
+use s3s::crypto::{Checksum, Crc64Nvme, Md5};
 use s3s::dto::{
     CommonPrefix, DeleteObjectInput, DeleteObjectOutput, ETag, GetObjectInput, GetObjectOutput,
     ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput, PutObjectOutput,
@@ -77,6 +78,8 @@ impl State {
 struct Exchange {
     state: Arc<State>,
     record: RequestRecord,
+    ignores_crc: bool,
+    ignores_md5: bool,
 }
 
 impl Drop for Exchange {
@@ -108,6 +111,14 @@ impl Exchange {
                 StoreFault::Latency(delay) => tokio::time::sleep(delay).await,
                 StoreFault::Bandwidth(rate) => self.transfer_body(rate).await,
                 StoreFault::Stall => removal.cancelled().await,
+                StoreFault::IgnoredCrc => self.ignores_crc = true,
+                StoreFault::IgnoredChecksums => (self.ignores_crc, self.ignores_md5) = (true, true),
+                StoreFault::NonAtomicCreate(delay) => {
+                    if self.state.objects.get_object(&self.record.key).is_none() {
+                        deciding_fault = deciding_fault.or(Some(StoreFault::IgnoredCondition));
+                    }
+                    tokio::time::sleep(delay).await;
+                }
                 _ => deciding_fault = deciding_fault.or(Some(fault)),
             }
         }
@@ -154,6 +165,18 @@ impl Exchange {
         task.await.map_err(S3Error::internal_error)?
     }
 
+    fn has_valid_checksums(&self, input: &PutObjectInput, data: &[u8]) -> bool {
+        let is_valid = |expected: &Option<String>, compute: &dyn Fn() -> String| {
+            expected
+                .as_ref()
+                .is_none_or(|expected| *expected == compute())
+        };
+        let compute_crc = || BASE64_STANDARD.encode(Crc64Nvme::checksum(data));
+        let compute_md5 = || BASE64_STANDARD.encode(Md5::checksum(data));
+        (self.ignores_crc || is_valid(&input.checksum_crc64nvme, &compute_crc))
+            && (self.ignores_md5 || is_valid(&input.content_md5, &compute_md5))
+    }
+
     fn put_object(
         &mut self,
         input: PutObjectInput,
@@ -163,12 +186,9 @@ impl Exchange {
             *byte ^= 1;
             self.record.content_hash = None;
         }
-        let mut hasher = ChecksumHasher {
-            crc64nvme: input.checksum_crc64nvme.is_some().then(Default::default),
-            ..ChecksumHasher::default()
-        };
-        hasher.update(&data);
-        if hasher.finalize().checksum_crc64nvme != input.checksum_crc64nvme {
+        if !run_file_io(data.len() as u64, || {
+            Ok(self.has_valid_checksums(&input, &data))
+        })? {
             return Err(s3_error!(BadDigest));
         }
         let content_hash = *self
@@ -331,6 +351,8 @@ impl Handler {
         Ok(Exchange {
             state: self.0.clone(),
             record,
+            ignores_crc: false,
+            ignores_md5: false,
         })
     }
 }

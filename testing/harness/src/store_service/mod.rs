@@ -174,6 +174,18 @@ impl StoreService {
         Ok(())
     }
 
+    /// Removes the metadata `name` of an object, and returns whether it had any of that name.
+    pub fn remove_metadata(&self, key: &str, name: &str) -> io::Result<bool> {
+        let objects = &self.state.objects;
+        let object = objects.get_object(key).ok_or(io::ErrorKind::NotFound)?;
+        let data = Vec::from(object.read_range(0..object.byte_count)?);
+        let mut metadata = object.metadata.clone().unwrap_or_default();
+        let is_removed = metadata.remove(name).is_some();
+        let replacement = objects.create_object(data, object.content_hash, Some(metadata))?;
+        objects.insert_object(key, replacement, false);
+        Ok(is_removed)
+    }
+
     /// Returns the content of an object, without a fault or a record. It blocks on the disk.
     pub fn read_object(&self, key: &str) -> io::Result<Option<Bytes>> {
         let object = self.state.objects.get_object(key);

@@ -176,10 +176,7 @@ async fn store_without_conditional_writes_receives_no_segment() {
         .service
         .add_fault(FaultRule::new(StoreFault::IgnoredCondition));
     let result = upload_segment(&fixture.open_store("test")).await;
-    assert!(matches!(
-        result,
-        Err(StoreError::NoConditionalWrites { .. })
-    ));
+    assert!(matches!(result, Err(StoreError::UnsafeStore { .. })));
     assert_eq!(fixture.service.list_objects(SEGMENTS_PREFIX), []);
 }
 

@@ -10,3 +10,4 @@ mod garbage;
 mod history;
 mod identity;
 mod objects;
+mod validation;
