@@ -29,4 +29,28 @@ re-election. `timeline repair` clears it.
 **Remainder.** An append writes no metadata, so bytes since the last metadata write of the same opening look like an uncommitted tail.
 Nothing copies the bytes back.
 
-**Test.** `known_issue_declared_loss_beside_an_old_disk_is_silent_until_the_removed_node_starts`, which also checks the alarm.
+**Test.** `removed_node_reports_the_commits_that_a_recent_block_snapshot_lacks`.
+
+## Copies of files are recognized (0.6.0)
+
+**A second wrong proof.** "Everything but B's disk is equal" holds only for a snapshot of a block device. The test used `cp -a`, whose files have other inode
+numbers and birth times.
+
+| Option | Verdict |
+|---|---|
+| Fingerprint one static file | `rsync` leaves it in place. |
+| Fingerprints in the manifest, and in a new kind of frame descriptor | 0.5.0 would read that frame as torn, so a rollback would lose acknowledged batches. |
+| Extended attributes | `rsync` drops them by default, and their absence cannot be told from an earlier release. |
+| The change time, as in the marker | `chown -R`, which Kubernetes runs on a volume, would make every disk of a fleet damaged. |
+| **A separate file with its own fingerprint and that of the current log file, replaced as the log advances** | Chosen. Whatever undoes a write must recreate one of the two. |
+
+The manifest needs no fingerprint: a restore that changes only it undoes no write, and one that brings back an earlier boot's is seen by the record's boot.
+Without a record, as after 0.5.0, a manifest whose modification time precedes its birth time is a copy. The two are milliseconds apart in an original, so only
+a clock that steps back just then causes a false alarm, which costs one verified start.
+
+**Cost.** Two syncs on the checkpoint thread for each log file, or each 10 s of writes. A disk that was migrated by copying, with a reboot, recovers as a damaged one.
+
+**What failed.** The first tests ran `cp` in a child process, which inherited the file locks of concurrent tests and failed 20 of them.
+
+**Tests.** `log-store`'s `copies::`, and `copied_disk_waits_despite_a_declared_loss`. The tests of the write counter and of the removed node's alarm now erase
+the fingerprints, to imitate a snapshot. That case stays in the fault model.

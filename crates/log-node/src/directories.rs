@@ -20,6 +20,7 @@ fn is_own_name(name: &str) -> bool {
         "detached",
         "erasure",
         "erasure-tracking",
+        "fingerprints",
         "identity",
         "incomplete-timelines",
         "manifest",

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 
 use crate::StoreError;
-use crate::index::Selector;
+use crate::index::{LogCursor, Selector};
 use crate::manifest::{Boot, MANIFEST_NAME, append_manifest, encode_envelope};
 use crate::policy::{Activity, is_release_due};
 use crate::run_writer::{RunTarget, write_run};
@@ -35,6 +35,8 @@ pub(crate) struct Compactor {
     /// Whether checkpoints may leave the disk to commits. True once background threads run them.
     pub(crate) is_paced: bool,
     checkpoint_time: Instant,
+    /// The cursor and the time of this boot's last [`crate::fingerprints`] record.
+    pub(crate) last_fingerprints: Option<(LogCursor, Instant)>,
 }
 
 impl Compactor {
@@ -45,6 +47,7 @@ impl Compactor {
             boot,
             is_paced: false,
             checkpoint_time: Instant::now(),
+            last_fingerprints: None,
         }
     }
 
@@ -72,6 +75,8 @@ impl Compactor {
         if activity == Activity::Idle {
             self.shared.log_files.remove_unused_files()?;
         }
+        // Last, so that a full disk does not keep the other work from freeing space.
+        self.renew_fingerprints()?;
         Ok(is_due)
     }
 

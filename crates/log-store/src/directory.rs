@@ -81,12 +81,24 @@ impl Directory {
 
     /// Replaces the file `name` atomically and durably.
     pub(crate) fn replace_file(&self, name: &str, content: &[u8]) -> Result<(), StoreError> {
-        let path = self.path.join(format!("{name}.new"));
+        self.replace_file_with(name, |_| Ok(content))
+    }
+
+    /// Like [`Self::replace_file`]. `build_content` receives the name of the new, empty file.
+    pub(crate) fn replace_file_with<T: AsRef<[u8]>>(
+        &self,
+        name: &str,
+        build_content: impl FnOnce(&str) -> Result<T, StoreError>,
+    ) -> Result<(), StoreError> {
+        let staging_name = format!("{name}.new");
+        let path = self.path.join(&staging_name);
         let wrap_error = |error| StoreError::from_io("write", &path, error);
         let file = self
             .file_system
             .open_file(&path, OpenMode::WriteBuffered)
             .map_err(wrap_error)?;
+        let content = build_content(&staging_name)?;
+        let content = content.as_ref();
         file.write_all_at(content, 0).map_err(wrap_error)?;
         self.written_bytes.fetch_add(content.len() as u64, Relaxed);
         file.sync_data()

@@ -42,6 +42,7 @@ mod directory;
 mod erasure;
 mod error;
 mod file_system;
+mod fingerprints;
 mod frame;
 mod index;
 mod log_files;
@@ -64,7 +65,7 @@ mod timeline;
 mod traversal;
 
 pub use error::{Corruption, ReadError, StoreError, is_space_error};
-pub use file_system::{File, FileSystem, OpenMode, OsFileSystem};
+pub use file_system::{File, FileFingerprint, FileOrigin, FileSystem, OpenMode, OsFileSystem};
 pub use frame::MAX_BATCH_BYTES;
 pub use manifest::{Identity, read_identity};
 pub use marker::is_memory_file_system;

@@ -44,7 +44,7 @@ pub fn read_identity(data_directory: &Path) -> Result<Option<Identity>, StoreErr
     Ok(None)
 }
 
-fn append_value(content: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn append_value(content: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, content).expect("manifest values are serializable")
 }
 

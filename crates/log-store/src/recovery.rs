@@ -78,6 +78,10 @@ pub enum UnverifiedReason {
         "the runtime directory has no valid marker, and the last frame {sequence} is torn or corrupt"
     )]
     IncompleteFrame { sequence: u64 },
+    #[error(
+        "the runtime directory has no valid marker, and the file {name} is a copy, which may be old"
+    )]
+    CopiedFile { name: String },
     #[error("an interrupted start found the disk empty, damaged or old")]
     InterruptedRecovery,
     /// By a read, or by an earlier open, which may have found only a torn frame.
@@ -120,7 +124,10 @@ pub(crate) fn recover_index(
         (Some(reason), _) => Err(reason),
         (None, None) if marker.has_damage() => Err(UnverifiedReason::RecordedDamage),
         (None, _) if has_damage_flag => Err(UnverifiedReason::InterruptedRecovery),
-        (None, None) => Err(UnverifiedReason::MissingMarker),
+        (None, None) => Err(match directory.find_copied_file(boot)? {
+            Some(name) => UnverifiedReason::CopiedFile { name },
+            None => UnverifiedReason::MissingMarker,
+        }),
         (None, Some((marker, _))) if marker != disk => {
             Err(UnverifiedReason::GenerationMismatch { disk, marker })
         }

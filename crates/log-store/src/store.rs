@@ -395,6 +395,7 @@ impl LogStore {
         let log_writer = LogWriter::create(self.shared.clone(), cursor)?;
         compactor.write_checkpoint()?;
         state.lock().get_marker().set_sequence(cursor.sequence);
+        compactor.write_fingerprints()?;
         self.incarnation = incarnation;
         self.log_writer = Some(log_writer);
         unused_logs

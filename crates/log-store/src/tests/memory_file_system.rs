@@ -10,14 +10,25 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use crate::{File, FileSystem, OpenMode};
+use crate::{File, FileFingerprint, FileOrigin, FileSystem, OpenMode};
 
 const SECTOR_SIZE: usize = 512;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Content {
+    inode_number: u64,
     current: Vec<u8>,
     synced: Vec<u8>,
+}
+
+impl Default for Content {
+    fn default() -> Self {
+        Self {
+            inode_number: rand::random(),
+            current: Vec::new(),
+            synced: Vec::new(),
+        }
+    }
 }
 
 type Inode = Arc<Mutex<Content>>;
@@ -91,10 +102,8 @@ impl Disk {
     pub(super) fn restore_snapshot(&mut self, snapshot: &Snapshot) {
         self.entries.retain(|name, _| snapshot.contains_key(name));
         for (name, data) in snapshot {
-            *self.entries.entry(name.clone()).or_default().lock() = Content {
-                current: data.clone(),
-                synced: data.clone(),
-            };
+            let mut content = self.entries.entry(name.clone()).or_default().lock();
+            (content.current, content.synced) = (data.clone(), data.clone());
         }
         self.sync_entries();
     }
@@ -109,7 +118,9 @@ impl Disk {
             }
         }
         for inode in self.entries.values() {
-            let Content { current, synced } = &mut *inode.lock();
+            let Content {
+                current, synced, ..
+            } = &mut *inode.lock();
             if random.random_bool(probability) {
                 synced.resize(current.len(), 0);
             }
@@ -265,6 +276,17 @@ impl FileSystem for MemoryFileSystem {
         Ok(self.begin_call()?.find_inode(path)?.lock().current.clone())
     }
 
+    fn read_origin(&self, path: &Path) -> io::Result<FileOrigin> {
+        let inode = self.begin_call()?.find_inode(path)?.lock().inode_number;
+        Ok(FileOrigin {
+            fingerprint: FileFingerprint {
+                inode,
+                birth_time: None,
+            },
+            is_content_older_than_inode: false,
+        })
+    }
+
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         let mut disk = self.begin_call()?;
         let inode = disk.find_inode(source)?;
@@ -343,7 +365,9 @@ impl File for MemoryFile {
             _ = release.recv();
         }
         let _disk = self.file_system.begin_sync()?;
-        let Content { current, synced } = &mut *self.inode.lock();
+        let Content {
+            current, synced, ..
+        } = &mut *self.inode.lock();
         synced.clone_from(current);
         Ok(())
     }

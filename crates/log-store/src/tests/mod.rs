@@ -1,6 +1,7 @@
 //! Tests of the whole store against an in-memory model.
 
 mod concurrency;
+mod copies;
 mod corruption;
 mod crashes;
 mod decoders;
