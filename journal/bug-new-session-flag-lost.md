@@ -23,3 +23,8 @@ then gets that reply. The test is `known_issue_failed_publish_that_is_not_repeat
 **Attempt.** Counting a call with the same timelines and other progress as a repetition covered a periodic publisher's lost reply. It also gave
 every such publisher seven false flags without any fault, where 0.4.0 gives none, and failed
 `publication_is_ordered_by_sequence_and_can_be_withdrawn`. It was left out.
+
+**Ended in 0.6.0.** The two runs differ once the request says which session the publisher knows. The flag is now "`known_session_id` is not the session's id",
+and the counting of repetitions is deleted. A request without the field always gets the flag. Refusing it would have broken the publishers that compare
+`session_id`, as the manual of 0.5.0 tells them to, and a flag for only the first reply would have kept the fault. The test is
+`is_new_session_outlasts_any_number_of_lost_replies`, which replaces the first one above and the known issue's.

@@ -10,7 +10,6 @@ use walbroker_broker_core::{
 };
 use walbroker_client::internal::Clock;
 use walbroker_core::{Instant, TenantId};
-use walbroker_proto::v1::PublishResponse;
 
 use crate::pauses::PauseDetector;
 use crate::routing::{Input, Output, RoutingTask};
@@ -73,22 +72,11 @@ impl Broker {
         })
     }
 
-    pub(crate) fn apply_publication(
-        &self,
-        publication: &Publication,
-    ) -> Result<PublishResponse, Status> {
-        let result = self.access_router(|router, now| {
-            let is_new_session = router.handle_publication(now, publication)?;
-            let serial = router
-                .find_session_serial(publication)
-                .ok_or(SessionError::Closed)?;
-            Ok(PublishResponse {
-                is_new_session,
-                session_id: serial ^ self.session_id_mask,
-            })
-        });
+    /// Returns the id of the publisher's session.
+    pub(crate) fn apply_publication(&self, publication: &Publication) -> Result<u64, Status> {
+        let result = self.access_router(|router, now| router.handle_publication(now, publication));
         self.submit_input(Input::Published);
-        result.map_err(convert_error)
+        Ok(result.map_err(convert_error)? ^ self.session_id_mask)
     }
 
     fn submit_input(&self, input: Input) {

@@ -65,10 +65,15 @@ impl broker_server::Broker for Service {
         request: Request<PublishRequest>,
     ) -> Result<Response<PublishResponse>, Status> {
         let identity = self.transport.get_identity(&request)?;
+        let known_session_id = request.get_ref().known_session_id;
         let publication =
             parse_publication(request.into_inner(), identity.get_tenant_restriction())?;
         authorize_reporter(identity, &publication.reporter)?;
-        (self.broker.apply_publication(&publication)).map(Response::new)
+        let session_id = self.broker.apply_publication(&publication)?;
+        Ok(Response::new(PublishResponse {
+            is_new_session: known_session_id != Some(session_id),
+            session_id,
+        }))
     }
 
     async fn watch(

@@ -8,7 +8,6 @@ use walbroker_core::{Instant, NodeId, TenantId, TimelineId};
 
 use super::MAX_RACK_BYTES;
 use super::quotas::SessionClass;
-use super::unary::NewSessionReplies;
 use crate::flow::{BROKER_WINDOW, Backlog, Flow};
 use crate::{MAX_PUBLISHER_COUNT, Participant, ProtocolError, Reporter};
 
@@ -63,7 +62,6 @@ pub(super) struct Session {
     pub(super) refusal: Option<SessionError>,
     /// The vacant handles of a session without a stream, whose handles the router assigns.
     pub(super) free_handles: Option<Vec<u32>>,
-    pub(super) new_session_replies: NewSessionReplies,
     /// How many units of `max_registrations` each handle takes.
     pub(super) handle_weight: usize,
     /// The [`Cluster::load_version`] that the client has been sent.
@@ -88,7 +86,6 @@ impl Session {
             last_message_time: now,
             refusal: None,
             free_handles: None,
-            new_session_replies: NewSessionReplies::default(),
             handle_weight: 1,
             load_version: 0,
             next_loads_time: now,

@@ -1,16 +1,11 @@
 //! Publishing without a stream, for clients that keep no handles.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
 use walbroker_core::progress::{NodeLoad, Progress};
 use walbroker_core::{ClusterId, Instant, TenantId, TimelineId};
 
 use super::{Router, SessionError, SessionId};
 use crate::rows::{RowWriter, Version};
 use crate::{ClientMessage, Participant, Registration, Reporter};
-
-/// Ends the loop of a publisher whose whole state is the call that opened its session.
-const MAX_NEW_SESSION_REPLY_COUNT: u8 = 8;
 
 /// A self-contained batch of one node's reports.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,51 +21,15 @@ pub struct Publication {
     pub load: Option<NodeLoad>,
 }
 
-impl Publication {
-    /// Omits what a repetition may change: the order of `reports`, `sequence` and `load`.
-    fn compute_digest(&self) -> u64 {
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        (self.reports.iter().map(|report| hasher.hash_one(report))).fold(
-            hasher.hash_one(&self.withdrawn_timelines),
-            u64::wrapping_add,
-        )
-    }
-}
-
-/// The replies that have reported a session as new. Any of them may have been lost.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct NewSessionReplies {
-    count: u8,
-    /// Of the publication that they answered.
-    digest: u64,
-}
-
-impl NewSessionReplies {
-    /// Returns whether a successful reply to `publication` reports the session as new.
-    fn record_reply(&mut self, publication: &Publication) -> bool {
-        if self.count == MAX_NEW_SESSION_REPLY_COUNT {
-            return false;
-        }
-        let digest = publication.compute_digest();
-        let is_new = self.count == 0 || self.digest == digest;
-        let count = match is_new {
-            true => self.count + 1,
-            false => MAX_NEW_SESSION_REPLY_COUNT,
-        };
-        *self = Self { count, digest };
-        is_new
-    }
-}
-
 impl Router {
     /// Applies `publication` in a session that expires unless the node publishes again. Returns
-    /// true for the session's first successful publication and its repetitions. If a quota refuses a
-    /// timeline, the other reports still apply.
+    /// a number that no other session of this router has. If a quota refuses a timeline, the other
+    /// reports still apply.
     pub fn handle_publication(
         &mut self,
         now: Instant,
         publication: &Publication,
-    ) -> Result<bool, SessionError> {
+    ) -> Result<u64, SessionError> {
         let id = match self.find_unary_session(publication) {
             Some(id) => id,
             None => self.open_unary_session(now, publication)?,
@@ -100,13 +59,7 @@ impl Router {
             ..ClientMessage::default()
         };
         self.handle_message(now, id, &message).and(result)?;
-        let replies = &mut self.sessions[id.index.into()].new_session_replies;
-        Ok(replies.record_reply(publication))
-    }
-
-    /// Returns a number that no other session of this router has, if `publication` has a session.
-    pub fn find_session_serial(&self, publication: &Publication) -> Option<u64> {
-        self.find_unary_session(publication).map(|id| id.serial)
+        Ok(id.serial)
     }
 
     fn find_unary_session(&self, publication: &Publication) -> Option<SessionId> {

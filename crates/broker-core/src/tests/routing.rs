@@ -267,6 +267,7 @@ fn tenant_session_receives_only_its_own_timelines_and_no_loads() {
 #[test]
 fn publication_is_ordered_by_sequence_and_can_be_withdrawn() {
     let mut network = create_pair(1);
+    let mut last_serial = None;
     let mut publish = |sequence, reports, withdrawn_timelines| {
         let reporter = create_reporter(2, 0);
         let publication = Publication {
@@ -278,9 +279,10 @@ fn publication_is_ordered_by_sequence_and_can_be_withdrawn() {
             reports,
             load: None,
         };
-        let is_new = network.routers[0]
+        let serial = network.routers[0]
             .handle_publication(network.now, &publication)
             .unwrap();
+        let is_new = last_serial.replace(serial) != Some(serial);
         network.run_millis(100);
         let view = network.routers[0].get_timeline(network.now, CLUSTER, TIMELINE, None);
         let stored_lsn = view

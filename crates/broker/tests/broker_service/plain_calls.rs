@@ -22,13 +22,16 @@ async fn plain_calls_and_sessions_share_reports() {
         stream_count: 5,
         ..NodeLoad::default()
     });
+    let mut known_session_id = None;
     for (timeline, lsn, is_new_session) in [(TIMELINE, 10, true), (7.into(), 500, false)] {
         let request = PublishRequest {
             load,
+            known_session_id,
             ..create_publish_request(2, timeline, lsn)
         };
         let response = stub.publish(request).await.unwrap().into_inner();
         assert_eq!(response.is_new_session, is_new_session);
+        known_session_id = Some(response.session_id);
     }
     expect_report(&node, 2, 10).await;
 
@@ -284,19 +287,6 @@ async fn send_publication(broker: &TestBroker, request: PublishRequest) -> tonic
 }
 
 #[tokio::test]
-async fn repeated_publish_repeats_is_new_session_a_bounded_number_of_times() {
-    let broker = TestBroker::start_plaintext();
-    let mut request = create_publish_request(1, TIMELINE, 1);
-    for timeline in (100..120).map(TimelineId::from) {
-        (request.reports).extend(create_publish_request(1, timeline, 1).reports);
-    }
-    for index in 0..10 {
-        let is_new_session = send_publication(&broker, request.clone()).await.unwrap();
-        assert_eq!(is_new_session, index < 8, "call {index}");
-    }
-}
-
-#[tokio::test]
 async fn is_new_session_outlasts_a_quota_error() {
     let settings = walbroker_broker::RouterSettings {
         max_registrations: 1,
@@ -312,13 +302,23 @@ async fn is_new_session_outlasts_a_quota_error() {
 }
 
 #[tokio::test]
-async fn known_issue_failed_publish_that_is_not_repeated_loses_is_new_session() {
-    let broker = TestBroker::start_plaintext();
-    let publish_lsn = |lsn| send_publication(&broker, create_publish_request(1, TIMELINE, lsn));
-    // The publisher does not receive this reply.
-    assert!(publish_lsn(1).await.unwrap());
-    assert!(
-        !publish_lsn(2).await.unwrap(),
-        "known issue no longer shows: the next call has the flag; remove it from docs/known-issues.md and invert this test"
-    );
+async fn is_new_session_outlasts_any_number_of_lost_replies() {
+    let mut broker = TestBroker::start_plaintext();
+    let mut known_session_id = None;
+    for _ in 0..2 {
+        let mut stub = broker.create_stub(&Transport::default());
+        // The publisher repeats each call, and receives only the reply to the twentieth.
+        for index in 0..25 {
+            let request = PublishRequest {
+                known_session_id,
+                ..create_publish_request(1, TIMELINE, 1 + index / 10)
+            };
+            let response = stub.publish(request).await.unwrap().into_inner();
+            assert_eq!(response.is_new_session, index < 20, "call {index}");
+            if index == 19 {
+                known_session_id = Some(response.session_id);
+            }
+        }
+        broker.restart_service();
+    }
 }
