@@ -24,3 +24,7 @@ behaviour. The nodes can show as down until the first round of probes ends.
 **Why the rest cannot be fixed.** A broker that is cut off in both directions receives nothing, exactly as when every node's machine has lost power,
 and that must be critical. Its page then also says that it may be cut off. The test is
 `known_issue_page_of_an_isolated_broker_shows_running_nodes_as_down`.
+
+**Ended in 0.6.0.** That argument shows that the state is critical, and not that the nodes are down. A broker with no session and no probe answer now has the one
+critical finding `no_contact`, and shows each node as `not_reporting`. A fleet that really is down gets the same, in `status` too. The gauge of timelines without a quorum
+still counts all of them, so that an alert on it keeps firing. The test is `page_of_an_isolated_broker_is_critical_and_shows_no_node_as_down`.

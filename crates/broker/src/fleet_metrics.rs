@@ -8,7 +8,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use walbroker_health::{Diagnosis, HealthState};
+use walbroker_health::{Cause, Diagnosis, HealthState};
 use walbroker_proto::v1::{ListWorstTimelinesRequest, ReporterRole};
 use walbroker_service::{ServiceContext, add_metric};
 
@@ -80,7 +80,15 @@ impl FleetMetrics {
                 .collect();
             self.state.set(diagnosis.state as i64);
             context.health.set_findings(diagnosis.findings);
-            let no_quorum_count: u64 = results.iter().map(|it| it.no_quorum_count).sum();
+            // Without contact, the broker must not claim that any timeline can commit.
+            let counts =
+                results.iter().map(
+                    |health| match health.diagnosis.find_cause(Cause::NoContact) {
+                        Some(_) => health.timeline_count.unwrap_or_default(),
+                        None => health.no_quorum_count,
+                    },
+                );
+            let no_quorum_count: u64 = counts.sum();
             self.timelines_without_quorum.set(no_quorum_count as i64);
             // The alert rules compare only brokers that serve the same clusters.
             let names = Vec::from_iter(clusters.iter().map(ToString::to_string));

@@ -30,6 +30,9 @@ define_causes! {
     NoQuorum, "no_quorum", Critical,
     "no quorum, so appends cannot commit",
     "Start or reconnect the log nodes that are down. A commit needs two verified replicas, and during a move two of the old and two of the new members.";
+    NoContact, "no_contact", Critical,
+    "the broker has no contact with any node: either all are down, or the broker is cut off",
+    "Check whether the nodes run, and read their logs if they exit. If they run, check the network between them and the broker.";
     AwaitingVerification, "awaiting_verification", Critical,
     "no quorum until an unverified replica has reconciled, so appends cannot commit",
     "Start the log nodes that are down: an unverified replica waits for its peers. If a peer's disk is lost, run `walbroker node remove --declare-disk-lost` on that peer.";

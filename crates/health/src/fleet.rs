@@ -45,6 +45,14 @@ impl NodeHealth {
     pub fn is_unavailable(&self) -> bool {
         self.diagnosis.findings.iter().any(stops_node)
     }
+
+    fn retract_down_finding(&mut self) {
+        let findings = std::mem::take(&mut self.diagnosis.findings).into_iter();
+        self.diagnosis = findings
+            .filter(|finding| !finding.has_cause(Cause::NodeDown))
+            .chain([Finding::new(Cause::NotReporting, "").with_node(self.id)])
+            .collect();
+    }
 }
 
 pub(super) fn stops_node(finding: &Finding) -> bool {
@@ -106,6 +114,12 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
             diagnosis: findings.into_iter().map(|it| it.with_node(id)).collect(),
         });
     }
+    // A broker that is cut off receives the same as one whose nodes are all down.
+    let is_silent = |node: &NodeHealth| node.diagnosis.find_cause(Cause::NodeDown).is_some();
+    let has_no_contact = !nodes.is_empty() && nodes.iter().all(is_silent);
+    if has_no_contact {
+        nodes.iter_mut().for_each(NodeHealth::retract_down_finding);
+    }
     // External consumers, and nodes that are newer than the roster.
     nodes.extend(sessions.into_iter().map(|(id, view)| {
         let is_external = view.reporter.role == NodeRole::PageServer;
@@ -129,7 +143,9 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
         let detail = "no node has sent the list of nodes since the broker started";
         findings.push(Finding::new(Cause::IncompleteView, detail));
     }
-    if !nodes.is_empty() && nodes.iter().all(|node| node.load.is_none()) {
+    if has_no_contact {
+        findings.push(Finding::new(Cause::NoContact, ""));
+    } else if !nodes.is_empty() && nodes.iter().all(|node| node.load.is_none()) {
         let detail = "no node reaches this broker, which may itself be cut off";
         findings.push(Finding::new(Cause::IncompleteView, detail));
     }

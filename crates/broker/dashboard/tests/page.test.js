@@ -206,12 +206,16 @@ test("shows a missing quorum, and no lag as known with every node down", async (
   await assertAgreement("no_quorum");
   await page.locator('.facts dt:text-is("Commits") + dd', { hasText: "no quorum" }).waitFor();
   const names = cluster.nodes.map(({ name }) => name).filter((name) => !name.startsWith("broker"));
-  for (const name of names) signalNode(name, "SIGSTOP");
+  for (const name of names.filter((name) => name !== "log-node-3")) signalNode(name, "SIGSTOP");
   await assertAgreement("no_page_server");
+  await assertAgreement("no_quorum");
+  signalNode("log-node-3", "SIGSTOP");
+  await assertAgreement("no_contact");
   await page.locator("#summary dd", { hasText: "0 of 3" }).waitFor();
   await waitForRedraws();
   assert.deepEqual(await page.locator(".plot strong").allTextContents(), ["unknown", "unknown", "unknown"]);
-  await assertAgreement("no_quorum");
+  assert.equal(await page.locator('#problems [data-key="down"]').count(), 0);
+  await assertAgreement("no_contact");
   for (const name of names) signalNode(name, "SIGCONT");
   await page.locator('#health[data-state="ok"]').waitFor();
 });

@@ -204,7 +204,12 @@ async fn dead_nodes_are_remembered_and_removed_ones_forgotten() {
             node.kill_process().unwrap();
         }
     }
-    fixture.wait_for_views(3, Cause::NoQuorum, None).await;
+    fixture.wait_for_views(2, Cause::NoContact, None).await;
+    // This command asks the replicas itself.
+    let status = fixture
+        .run_check(&["timeline", "status", &fixture.timeline])
+        .await;
+    assert_eq!(status["findings"][0]["cause"], "no_quorum", "{status}");
     (fixture.wait_for_metric("walbroker_fleet_timelines_without_quorum 1")).await;
     fixture.cluster.get_node_mut(BROKER).kill_process().unwrap();
     let status = fixture.run_check(&["status"]).await;

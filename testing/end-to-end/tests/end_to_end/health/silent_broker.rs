@@ -63,26 +63,39 @@ async fn send_last_report(fixture: &Fixture, edit_roster: impl FnOnce(&mut Roste
         .unwrap();
 }
 
-#[tokio::test]
-async fn page_of_a_broker_that_no_node_reaches_shows_only_dead_nodes_as_down() {
-    let (mut fixture, _) = start_with_isolated_standby().await;
-    send_last_report(&fixture, |_| ()).await;
-    for (state, cause) in [("unknown", "not_reporting"), ("critical", "down")] {
-        wait_until(cause, async || {
-            let health = &fetch_fleet(&fixture, STANDBY).await["health"];
-            let nodes = health["nodes"].as_array().unwrap();
-            let has_cause = |node: &Value| node["findings"][0]["cause"] == cause;
-            health["state"] == state && !nodes.is_empty() && nodes.iter().all(has_cause)
-        })
-        .await;
-        for node in (fixture.cluster.iter_nodes_mut()).filter(|node| node.name != STANDBY) {
-            node.kill_process().unwrap();
-        }
-    }
+/// Waits until the standby's page has `state`, and every node is unknown. Returns its critical causes.
+async fn wait_for_unknown_nodes(fixture: &Fixture, state: &str) -> Vec<Value> {
+    let mut health = Value::Null;
+    wait_until(state, async || {
+        health = fetch_fleet(fixture, STANDBY).await["health"].take();
+        let nodes = health["nodes"].as_array().unwrap();
+        let is_unknown = |node: &Value| node["findings"][0]["cause"] == "not_reporting";
+        health["state"] == state && !nodes.is_empty() && nodes.iter().all(is_unknown)
+    })
+    .await;
+    let findings = health["findings"].as_array().unwrap().iter();
+    let critical_findings = findings.filter(|finding| finding["state"] == "critical");
+    critical_findings
+        .map(|finding| finding["cause"].clone())
+        .collect()
 }
 
 #[tokio::test]
-async fn known_issue_page_of_an_isolated_broker_shows_running_nodes_as_down() {
+async fn page_of_a_broker_that_no_node_reaches_is_critical_only_once_none_answers() {
+    let (mut fixture, _) = start_with_isolated_standby().await;
+    send_last_report(&fixture, |_| ()).await;
+    wait_for_unknown_nodes(&fixture, "unknown").await;
+    for node in (fixture.cluster.iter_nodes_mut()).filter(|node| node.name != STANDBY) {
+        node.kill_process().unwrap();
+    }
+    assert_eq!(
+        wait_for_unknown_nodes(&fixture, "critical").await,
+        ["no_contact"]
+    );
+}
+
+#[tokio::test]
+async fn page_of_an_isolated_broker_is_critical_and_shows_no_node_as_down() {
     let (fixture, _) = start_with_isolated_standby().await;
     // It accepts no connection, so the broker's probes time out as in a partition.
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -92,17 +105,9 @@ async fn known_issue_page_of_an_isolated_broker_shows_running_nodes_as_down() {
         }
     })
     .await;
-    let wait_for_critical = async {
-        while fetch_fleet(&fixture, STANDBY).await["health"]["state"] != "critical" {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-    };
-    let shows = tokio::time::timeout(crate::support::TIMEOUT, wait_for_critical)
-        .await
-        .is_ok();
-    assert!(
-        shows,
-        "known issue no longer shows: an isolated broker's page is not critical; remove it from docs/known-issues.md and invert this test"
+    assert_eq!(
+        wait_for_unknown_nodes(&fixture, "critical").await,
+        ["no_contact"]
     );
 }
 
