@@ -20,6 +20,14 @@ pub enum PageServerEvent {
         manifest: u64,
         positions: Vec<(TimelineId, Lsn)>,
     },
+    /// A follower's stream starts at `lsn`, which is the position of `timeline` in `manifest`. The writer
+    /// of that manifest may have died or lost its claim before it recorded the checkpoint.
+    PositionAdopted {
+        shard: ShardId,
+        manifest: u64,
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
     /// The server has lost `claim`. It serves the shard for a little longer, or goes on as its follower.
     ShardReleased { shard: ShardId, claim: u64 },
     /// Any other entry, when the log is read. A page server never writes it.

@@ -6,7 +6,7 @@ use walbroker_catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use walbroker_core::{Instant, ShardId, StreamEpoch, TimelineId};
 
 use super::{CheckpointView, ShardCommand, ShardTable};
-use crate::ReplayPosition;
+use crate::{PageServerEvent, ReplayPosition};
 
 impl<V: CheckpointView> ShardTable<V> {
     /// Handles a log node's report of a higher claim, which shows that the next manifest exists.
@@ -74,6 +74,21 @@ impl<V: CheckpointView> ShardTable<V> {
     /// Streams a timeline from its applied LSN.
     fn start_stream(&mut self, spec: &TimelineSpec, claim: Option<u64>) {
         let position = self.replay.get_position(spec.id);
+        if let (None, ConsumerSpec::Shard(shard)) = (claim, spec.consumer)
+            && let Some(view) = self.get_view(shard)
+            && view
+                .find_position(spec.id)
+                .is_some_and(|stored| stored.lsn == position.lsn)
+        {
+            self.commands.push(ShardCommand::RecordEvent(
+                PageServerEvent::PositionAdopted {
+                    shard,
+                    manifest: view.get_manifest_number(),
+                    timeline: spec.id,
+                    lsn: position.lsn,
+                },
+            ));
+        }
         self.commands.push(ShardCommand::StartStream {
             spec: *spec,
             claim: claim.unwrap_or(StreamEpoch::FOLLOWER_CLAIM),

@@ -62,6 +62,8 @@ pub(super) struct Lag {
 #[derive(Clone, Debug, Default)]
 pub(super) struct StoreEvidence {
     pub(super) manifest_creation_times: BTreeMap<(ShardId, u64), Micros>,
+    /// The page server whose request created each manifest.
+    pub(super) manifest_writers: BTreeMap<(ShardId, u64), NodeId>,
     pub(super) offloaded_tail_bytes: u64,
     /// The bytes that were written to or read from checkpoints.
     pub(super) checkpoint_traffic_bytes: u64,
@@ -99,6 +101,7 @@ pub(super) struct TimelineEvidence {
     /// Those of one page server are in order of time. Renewals of a source's lease are left out.
     pub(super) source_changes: Vec<SourceChange>,
     pub(super) checkpoints: Vec<Checkpoint>,
+    pub(super) adoptions: Vec<Adoption>,
     pub(super) trims: Vec<Trim>,
     pub(super) leases: Vec<LeaseUse>,
     pub(super) upload_starts: Vec<(SegmentIndex, LeaseUse)>,
@@ -201,6 +204,16 @@ pub(super) struct Checkpoint {
     pub(super) lsn: Lsn,
     pub(super) commit: ManifestCommit,
     pub(super) page_server: NodeId,
+}
+
+/// A follower's statement that it starts at `lsn`, because it has read that position in `manifest`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Adoption {
+    pub(super) time: Micros,
+    pub(super) page_server: NodeId,
+    pub(super) shard: ShardId,
+    pub(super) manifest: u64,
+    pub(super) lsn: Lsn,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -12,8 +12,8 @@ use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, TAILS_PREFIX, parse_segme
 
 use super::{Loader, Source, read_json_lines};
 use crate::checker::evidence::{
-    Checkpoint, Chunk, Lag, LeaseUse, ManifestCommit, SegmentPut, SourceChange, StoreEvidence,
-    Stream, StreamLease, TimelineEvidence, Trim,
+    Adoption, Checkpoint, Chunk, Lag, LeaseUse, ManifestCommit, SegmentPut, SourceChange,
+    StoreEvidence, Stream, StreamLease, TimelineEvidence, Trim,
 };
 use crate::history::Micros;
 use crate::store_service::{RequestMethod, RequestOutcome, RequestRecord};
@@ -104,6 +104,22 @@ impl Loader<'_> {
                     },
                     positions,
                 ),
+                PageServerEvent::PositionAdopted {
+                    shard,
+                    manifest,
+                    timeline,
+                    lsn,
+                } => {
+                    let adoption = Adoption {
+                        time,
+                        page_server,
+                        shard,
+                        manifest,
+                        lsn,
+                    };
+                    return self
+                        .update_timeline(timeline, |timeline| timeline.adoptions.push(adoption));
+                }
                 PageServerEvent::ShardReleased { .. } | PageServerEvent::Other => return,
             };
             self.manifest_commits.lock().push(commit);
@@ -195,10 +211,15 @@ impl Loader<'_> {
                 self.update_timeline(timeline, |timeline| timeline.puts.push(put));
             } else if has_effect && record.key.starts_with(TAILS_PREFIX) {
                 store.offloaded_tail_bytes += record.byte_count;
-            } else {
+            } else if let Some((manifest, time)) =
+                parse_manifest_key(&record.key).zip(creation_time)
+            {
+                store.manifest_creation_times.insert(manifest, time);
+                let writer = record.caller.strip_prefix("page-server-");
+                let writer = writer.and_then(|id| id.parse().ok());
                 store
-                    .manifest_creation_times
-                    .extend(parse_manifest_key(&record.key).zip(creation_time));
+                    .manifest_writers
+                    .extend(writer.map(|node| (manifest, node)));
             }
         })?;
         anyhow::ensure!(
@@ -231,7 +252,7 @@ fn extend_lease(leases: &mut Vec<StreamLease>, range: &AppliedRange, index: u64)
     }
 }
 
-/// Extends the latest stream of the range's claim, or starts a new stream after a gap, a new
+/// Extends the page server's latest stream, or starts a new one after a gap, another claim, a new
 /// term, a third lease or a restart.
 fn add_range(
     timeline: &mut TimelineEvidence,
@@ -258,11 +279,12 @@ fn add_range(
     match timeline
         .streams
         .iter_mut()
-        .rfind(|stream| (stream.page_server, stream.epoch.claim) == (node, epoch.claim))
+        .rfind(|stream| stream.page_server == node)
     {
         Some(stream)
             if is_same_process
-                && (stream.term, stream.end_lsn) == (term, start_lsn)
+                && (stream.epoch.claim, stream.term, stream.end_lsn)
+                    == (epoch.claim, term, start_lsn)
                 && (stream.iter_leases().any(|lease| lease == (source, epoch))
                     || (stream.other_lease.is_none() && stream.source != source)) =>
         {

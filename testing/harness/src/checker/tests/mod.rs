@@ -5,6 +5,7 @@ mod incomplete_views;
 mod metrics;
 mod outages;
 mod restarts;
+mod stream_starts;
 mod violations;
 
 use std::ops::Range;

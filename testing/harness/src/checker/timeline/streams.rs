@@ -6,7 +6,7 @@ use walbroker_core::{Lsn, NodeId};
 
 use super::TimelineCheck;
 use crate::checker::ViolationKind::*;
-use crate::checker::evidence::{Acknowledgement, Stream, StreamLease, TimelineEvidence};
+use crate::checker::evidence::{Acknowledgement, Adoption, Stream, StreamLease, TimelineEvidence};
 use crate::checker::windows::iter_uncovered;
 use crate::history::Micros;
 
@@ -73,6 +73,64 @@ impl TimelineCheck<'_> {
     fn is_at_checkpoint(&self, stream: &Stream) -> bool {
         stream.lsn == Lsn(0)
             || (self.evidence.checkpoints.iter()).any(|checkpoint| checkpoint.lsn == stream.lsn)
+            || self.evidence.adoptions.iter().any(|adoption| {
+                (adoption.page_server, adoption.lsn) == (stream.page_server, stream.lsn)
+                    && adoption.time <= stream.time
+                    && self.is_unrecorded_checkpoint(adoption)
+            })
+    }
+
+    /// Returns whether a manifest that its writer has not recorded can hold the adopted position. The
+    /// position must fit between the recorded ones, and that writer must have applied the log that far.
+    fn is_unrecorded_checkpoint(&self, adoption: &Adoption) -> bool {
+        let Adoption {
+            shard,
+            manifest,
+            lsn,
+            ..
+        } = *adoption;
+        let checkpoints = &self.evidence.checkpoints;
+        let (earlier, later) = checkpoints.split_at(
+            checkpoints.partition_point(|checkpoint| checkpoint.commit.manifest <= manifest),
+        );
+        let (first_manifest, min_lsn) = earlier
+            .last()
+            .map_or((0, Lsn(0)), |last| (last.commit.manifest + 1, last.lsn));
+        if first_manifest > manifest
+            || lsn < min_lsn
+            || later.first().is_some_and(|next| lsn > next.lsn)
+        {
+            return false;
+        }
+        let has_applied = |writer: Option<NodeId>, time: Micros| {
+            let mut streams = self.evidence.streams.iter();
+            streams.any(|stream| {
+                let chunks = stream
+                    .chunks
+                    .iter()
+                    .take_while(|chunk| chunk.time <= time + self.run.clock_error);
+                let byte_count: u64 = chunks.map(|chunk| u64::from(chunk.byte_count)).sum();
+                writer.is_none_or(|node| node == stream.page_server)
+                    && stream.lsn < lsn
+                    && lsn <= stream.lsn + byte_count
+            })
+        };
+        let Some(store) = &self.run.store else {
+            return has_applied(None, adoption.time);
+        };
+        let is_recorded = |number| {
+            let mut commits = self.run.manifest_commits.iter();
+            commits.any(|commit| (commit.shard, commit.manifest) == (shard, number))
+        };
+        // A claim or a merge repeats the positions of the manifest before it.
+        let mut writers = store
+            .manifest_writers
+            .range((shard, first_manifest)..=(shard, manifest));
+        let creation_time = store.manifest_creation_times.get(&(shard, manifest));
+        creation_time.is_some_and(|&time| time <= adoption.time + self.run.clock_error)
+            && writers.any(|(key, &writer)| {
+                has_applied(Some(writer), store.manifest_creation_times[key]) && !is_recorded(key.1)
+            })
     }
 
     /// A stream starts at a checkpoint, or where its page server stopped in its previous role.
