@@ -19,3 +19,15 @@ s, as after its start.
 **Test.** `expired_reports_of_dead_nodes_do_not_restore_a_quorum` and `silent_consumer_has_no_known_position` in `core`; end-to-end
 `timeline_without_any_page_server_is_critical_in_every_view` and `resumed_broker_does_not_count_its_pause_as_the_silence_of_nodes`; the
 last browser test.
+
+## Five more, in 0.6.0
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A background tab kept the title "ok" through a lost quorum | It did not poll, to spare the broker its scans | It polls only the health, which the broker caches, and shows "unknown" once the browser freezes it |
+| The totals fell as if drained when a timeline lost its replicas | The sums cover only reported timelines | They are marked as partial, from `incomplete_count` and the catalog's count. Hiding them would blank the plots for as long as one node is down. |
+| A selection across two rows put the worst timeline seventh | No selected row was moved, even if two changed their order | The order wins, and the selection is then lost |
+| A stale page showed "6 of 6" in full colour | Only the badges changed | The counts become "?", and the rest turns grey |
+| Its notice had a JavaScript error, and no age | | It has the age, and only the broker's own error texts |
+
+Each has a test in Chromium. Playwright keeps every page visible, so the test of the title overrides `document.hidden`.

@@ -81,5 +81,7 @@ export interface Timeline {
 }
 
 export interface Rankings extends Record<Metric, { total_bytes: Uint64; timelines: Timeline[] }> {
+  timeline_count: number;
+  incomplete_count: number;
   health: Record<string, Diagnosis>;
 }

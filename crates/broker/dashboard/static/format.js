@@ -15,6 +15,12 @@ export function formatCount(count) {
   return count.toLocaleString("en-US", { maximumFractionDigits: 0 });
 }
 
+/** @type {(time: number) => string} */
+export function formatAge(time) {
+  const seconds = Math.max(0, Math.round((Date.now() - time) / 1000));
+  return seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`;
+}
+
 /** @type {(tag: string, attributes: Record<string, string>, ...children: (Node | string)[]) => Element} */
 export function createElement(tag, attributes, ...children) {
   const element = ["svg", "path"].includes(tag)

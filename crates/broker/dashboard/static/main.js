@@ -2,7 +2,7 @@
 
 /** @import { Fleet, Metric, Rankings } from "../api.js" */
 
-import { createElement, formatCount, getElement } from "./format.js";
+import { createElement, formatAge, formatCount, getElement } from "./format.js";
 import { patchChildren } from "./patch.js";
 import { LagPlot } from "./plot.js";
 import { createPositions } from "./timeline.js";
@@ -26,8 +26,13 @@ let latestRankings;
  * @type {string | undefined}
  */
 let defaultTimeline;
+/** @type {number | undefined} The wall clock at the last successful refresh. */
+let refreshTime;
 /** Rendering waits for it, so that no row moves between the press and the release of a click. */
 let pointerRelease = Promise.resolve();
+
+/** An error response, whose body is written for the user. */
+class QueryRefusal extends Error {}
 
 /** @type {(key: string, value: unknown, context?: { source: string }) => unknown} */
 function reviveInteger(_key, value, context) {
@@ -39,8 +44,15 @@ async function fetchQuery(name, parameters) {
   const url = `api/${name}?${new URLSearchParams({ cluster, ...parameters })}`;
   const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const body = await response.text();
-  if (!response.ok) throw new Error(body);
+  if (!response.ok) throw new QueryRefusal(body);
   return JSON.parse(body, reviveInteger);
+}
+
+/** @type {(error: unknown) => string} */
+function describeError(error) {
+  if (error instanceof QueryRefusal) return error.message;
+  console.warn(error);
+  return "the broker gives no valid answer";
 }
 
 /** @type {(id: string, text: string) => void} */
@@ -56,6 +68,14 @@ function renderStates(connection, health, warning) {
   }
   setText("warning", warning);
   document.title = `walbroker: ${health}`;
+  document.body.classList.toggle("stale", connection !== "live");
+}
+
+/** @type {(cause: string) => void} */
+function renderStaleView(cause) {
+  if (latestFleet) renderSummary(latestFleet, true);
+  const age = refreshTime === undefined ? "There is no data" : `The view is stale, and ${formatAge(refreshTime)} old`;
+  renderStates("disconnected", "unknown", `${age}: ${cause}`);
 }
 
 /** @type {(fleet: Fleet, previous: Fleet) => string} */
@@ -65,14 +85,14 @@ function formatUpdateRate(fleet, previous) {
   return elapsedMs > 0 && updateCount >= 0 ? formatCount((1000 * updateCount) / elapsedMs) : "–";
 }
 
-/** @type {(fleet: Fleet) => void} */
-function renderFleet(fleet) {
+/** @type {(fleet: Fleet, isStale: boolean) => void} */
+function renderSummary(fleet, isStale) {
   const { nodes, timeline_count } = fleet.health;
   /** @type {(role: string) => string} */
   const formatNodeCount = (role) => {
     const members = nodes.filter((node) => node.role === role);
     const total = timeline_count === null ? "?" : members.length;
-    return `${members.filter((node) => node.state === "ok").length} of ${total}`;
+    return `${isStale ? "?" : members.filter((node) => node.state === "ok").length} of ${total}`;
   };
   const entries = [
     ["Timelines", formatCount(timeline_count ?? fleet.timeline_count)],
@@ -80,10 +100,15 @@ function renderFleet(fleet) {
     ["Page servers ok", formatNodeCount("page_server")],
     ["Reports/s", formatUpdateRate(fleet, latestFleet ?? fleet)],
   ].map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)));
-  setText("cluster", fleet.cluster);
   patchChildren(getElement("summary"), entries);
+}
+
+/** @type {(fleet: Fleet) => void} */
+function renderFleet(fleet) {
+  setText("cluster", fleet.cluster);
+  renderSummary(fleet, false);
   patchChildren(getElement("problems"), createProblems(fleet.health));
-  patchChildren(getElement("racks"), createRacks(nodes));
+  patchChildren(getElement("racks"), createRacks(fleet.health.nodes));
 }
 
 /** @type {() => Metric} */
@@ -108,7 +133,7 @@ async function renderTimelines() {
   try {
     if (timeline) elements = createPositions(await fetchQuery("timeline", { timeline }));
   } catch (error) {
-    elements = [createElement("small", {}, String(error))];
+    elements = [createElement("small", {}, describeError(error))];
     defaultTimeline = undefined;
   }
   await pointerRelease;
@@ -125,18 +150,21 @@ async function showSelectedTimeline() {
 /** @type {() => Promise<void>} */
 async function refreshPage() {
   try {
-    /** @type {[Promise<Fleet>, Promise<Rankings>]} */
-    const queries = [fetchQuery("fleet"), fetchQuery("rankings")];
+    /** @type {[Promise<Fleet>, Promise<Rankings> | undefined]} */
+    // A hidden tab shows only its title, and the rankings make the broker scan every timeline.
+    const queries = [fetchQuery("fleet"), document.hidden ? undefined : fetchQuery("rankings")];
     const [fleet, rankings] = await Promise.all(queries);
     await pointerRelease;
-    renderFleet(fleet);
-    [latestFleet, latestRankings] = [fleet, rankings];
-    for (const plot of plots) plot.addSample(rankings, fleet.health.timeline_count !== 0);
+    if (rankings) {
+      renderFleet(fleet);
+      [latestFleet, latestRankings, refreshTime] = [fleet, rankings, Date.now()];
+      for (const plot of plots) plot.addSample(rankings, fleet.health.timeline_count);
+    }
     const warning = fleet.is_rebuilding ? "The broker has just started or resumed, so its view may be incomplete." : "";
     renderStates("live", fleet.health.state, warning);
-    await renderTimelines();
+    if (rankings) await renderTimelines();
   } catch (error) {
-    renderStates("disconnected", "unknown", `The view is stale, because the last query failed. ${error}`);
+    renderStaleView(describeError(error));
   }
 }
 
@@ -147,6 +175,9 @@ metricSelect.addEventListener("change", () => {
 timelineInput.addEventListener("change", () => {
   location.hash = timelineInput.value.trim();
 });
+// A browser may stop a hidden tab's timers, and its title must not outlast them.
+document.addEventListener("freeze", () => renderStaleView("the browser has suspended this tab"));
+document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
 window.addEventListener("hashchange", showSelectedTimeline);
 window.addEventListener("click", async ({ target }) => {
   // A link to the selected timeline changes no hash.
@@ -164,6 +195,5 @@ await refreshPage();
 await showSelectedTimeline();
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-  // Each refresh makes the broker scan every timeline, which a hidden tab does not need.
-  if (!document.hidden) await refreshPage();
+  await refreshPage();
 }

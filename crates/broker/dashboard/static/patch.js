@@ -11,6 +11,11 @@ function isInUse(node) {
   return node.contains(document.activeElement) || (!!selection?.toString() && selection.containsNode(node, true));
 }
 
+/** @type {(first: Node, second: Node) => boolean} */
+function isBefore(first, second) {
+  return (first.compareDocumentPosition(second) & Node.DOCUMENT_POSITION_FOLLOWING) !== 0;
+}
+
 /** @type {(current: Node, next: Node) => void} */
 function patchNode(current, next) {
   if (!(current instanceof Element && next instanceof Element)) {
@@ -50,10 +55,12 @@ export function patchChildren(parent, nodes) {
       child.remove();
     }
   }
-  // Moving a node drops its focus and selection, so the others move around the one in use.
+  // Moving a node drops its focus and selection, so the others move around those in use. If two of
+  // those change their order, one must move.
   let cursor = parent.firstChild;
   for (const child of children) {
-    if (child === cursor || (child.parentNode === parent && isInUse(child))) cursor = child.nextSibling;
+    const isAhead = child.parentNode === parent && cursor && isBefore(cursor, child);
+    if (child === cursor || (isAhead && isInUse(child))) cursor = child.nextSibling;
     else parent.insertBefore(child, cursor);
   }
 }

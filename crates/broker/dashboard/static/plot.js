@@ -1,6 +1,6 @@
 /** @import { Metric, Rankings } from "../api.js" */
 
-import { createElement, formatBytes, getElement } from "./format.js";
+import { createElement, formatBytes, formatCount, getElement } from "./format.js";
 import { patchChildren } from "./patch.js";
 import { formatLag, isCurrentReplica } from "./views.js";
 
@@ -11,7 +11,7 @@ const MAX_GAP_MS = 4000;
 
 /** A plot of one metric's sum over all timelines, since the page was opened. */
 export class LagPlot {
-  /** @type {{ time: number, bytes: number }[]} */
+  /** @type {{ time: number, bytes: number, isPartial: boolean }[]} */
   #samples = [];
   #container = createElement("div", {});
   #metric;
@@ -22,13 +22,17 @@ export class LagPlot {
     getElement(`plot-${metric}`).append(this.#container);
   }
 
-  /** @type {(rankings: Rankings, mayHaveTimelines: boolean) => void} */
-  addSample(rankings, mayHaveTimelines) {
+  /** @type {(rankings: Rankings, timelineCount: number | null) => void} */
+  addSample(rankings, timelineCount) {
     const { total_bytes, timelines } = rankings[this.#metric];
     const now = performance.now();
     this.#samples = this.#samples.filter(({ time }) => now - time <= MAX_SPAN_MS);
-    const isKnown = timelines.some(({ reports }) => reports.some(isCurrentReplica)) || !mayHaveTimelines;
-    if (isKnown) this.#samples.push({ time: now, bytes: Number(total_bytes) });
+    const isKnown = timelines.some(({ reports }) => reports.some(isCurrentReplica)) || timelineCount === 0;
+    // The broker forgets a timeline on which no node reports.
+    const incompleteCount = rankings.incomplete_count + Math.max(0, (timelineCount ?? 0) - rankings.timeline_count);
+    const isPartial = isKnown && incompleteCount > 0;
+    if (isKnown) this.#samples.push({ time: now, bytes: Number(total_bytes), isPartial });
+    const note = `partial: reports are missing on ${formatCount(incompleteCount)} timeline${incompleteCount > 1 ? "s" : ""}`;
     const spanMs = Math.max(MIN_SPAN_MS, now - (this.#samples[0]?.time ?? now));
     const peakBytes = Math.max(1024, ...this.#samples.map(({ bytes }) => bytes));
     const scaleBytes = 2 ** Math.ceil(Math.log2(peakBytes));
@@ -36,6 +40,7 @@ export class LagPlot {
     const worstLag = formatLag(this.#metric, worstBytes, timelines.slice(0, 1));
     patchChildren(this.#container, [
       createElement("strong", {}, isKnown ? formatLag(this.#metric, total_bytes, timelines) : "unknown"),
+      ...(isPartial ? [createElement("small", { class: "partial" }, note)] : []),
       createLabels(`worst timeline: ${isKnown ? worstLag : "unknown"}`, formatBytes(scaleBytes)),
       this.#createGraph(now, spanMs, scaleBytes),
       createLabels(`${Math.round(spanMs / 1000)} s ago`, "now"),
@@ -44,21 +49,21 @@ export class LagPlot {
 
   /** @type {(now: number, spanMs: number, scaleBytes: number) => Element} */
   #createGraph(now, spanMs, scaleBytes) {
-    let line = "";
-    let area = "M0,1";
-    let previousTime = -Infinity;
-    for (const { time, bytes } of this.#samples) {
+    const paths = { area: "M0,1", line: "", "partial-line": "" };
+    let previous = { time: -Infinity, isPartial: false };
+    for (const { time, bytes, isPartial } of this.#samples) {
       const [x, y] = [1 - (now - time) / spanMs, 1 - bytes / scaleBytes];
-      const isJoined = time - previousTime <= MAX_GAP_MS;
-      line += isJoined ? `L${x},${y}` : `M${x},${y}`;
-      area += isJoined ? `L${x},${y}` : `V1H${x}V${y}`;
-      previousTime = time;
+      // A step between a complete and a partial sum is no change of the lag.
+      const isJoined = time - previous.time <= MAX_GAP_MS && isPartial === previous.isPartial;
+      paths[isPartial ? "partial-line" : "line"] += isJoined ? `L${x},${y}` : `M${x},${y}`;
+      if (!isPartial) paths.area += isJoined ? `L${x},${y}` : `V1H${x}V${y}`;
+      previous = { time, isPartial };
     }
+    paths.area += "V1";
     return createElement(
       "svg",
       { viewBox: "0 0 1 1", preserveAspectRatio: "none", "aria-hidden": "true" },
-      createElement("path", { class: "area", d: `${area}V1` }),
-      createElement("path", { class: "line", d: line }),
+      ...Object.entries(paths).map(([name, d]) => createElement("path", { class: name, d })),
     );
   }
 }

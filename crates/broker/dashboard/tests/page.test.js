@@ -136,6 +136,44 @@ test("keeps focus, selected text and a click while the ranking changes", async (
   await page.waitForURL(`**/#${largeTimeline}`);
 });
 
+test("keeps the ranking's order under a selection across rows", async () => {
+  let isReversed = false;
+  await page.route("**/api/rankings*", async (route) => {
+    const rankings = await (await route.fetch()).json();
+    if (isReversed) rankings.retained.timelines.reverse();
+    await route.fulfill({ json: rankings });
+  });
+  const links = page.locator("#ranking a");
+  const timelines = await links.allTextContents();
+  assert.equal(timelines.length, 3);
+  await links.evaluateAll(([first, second]) => getSelection()?.setBaseAndExtent(first, 0, second, 1));
+  isReversed = true;
+  await waitForRedraws();
+  assert.deepEqual(await links.allTextContents(), timelines.toReversed());
+  await page.unrouteAll({ behavior: "wait" });
+  await page.evaluate(() => getSelection()?.removeAllRanges());
+});
+
+test("marks the totals as partial while a timeline lacks reports", async () => {
+  // The first timeline has only its page server's report, and the second none.
+  for (const change of [{ incomplete_count: 1 }, { incomplete_count: 0, timeline_count: 2 }]) {
+    await page.route("**/api/rankings*", async (route) => {
+      const rankings = await (await route.fetch()).json();
+      rankings.retained.total_bytes = 0;
+      await route.fulfill({ json: { ...rankings, ...change } });
+    });
+    await page.locator("#plot-retained strong", { hasText: /^0 B$/ }).waitFor();
+    await waitForRedraws();
+    const notes = await page.locator(".plot .partial").allTextContents();
+    assert.deepEqual(notes, Array(3).fill("partial: reports are missing on 1 timeline"));
+    // The solid line ends above the axis, on which the dashed one continues.
+    assert.doesNotMatch((await page.locator("#plot-retained .line").getAttribute("d")) ?? "", /,1$/);
+    assert.match((await page.locator("#plot-retained .partial-line").getAttribute("d")) ?? "", /L[^,]*,1$/);
+    await page.unrouteAll({ behavior: "wait" });
+    await page.locator("#plot-retained strong", { hasText: "KiB" }).waitFor();
+  }
+});
+
 test("shows the cause lines, the trim point and the leases", async () => {
   const status = JSON.parse(runCommand("timeline", "status", largeTimeline, "--json", "--node-timeout=30s"));
   for (const [name, value] of [
@@ -175,6 +213,46 @@ test("keeps the stale notice in view while the broker is silent, and recovers af
   signalNode("broker-1", "SIGKILL");
   await page.locator('#health[data-state="ok"]').waitFor();
   await page.setViewportSize({ width: 1400, height: 900 });
+});
+
+test("shows the age of a stale view, and no node as ok", async () => {
+  await page.locator("#summary dd", { hasText: "3 of 3" }).waitFor();
+  await page.route("**/api/**", (route) => route.abort());
+  await page.getByText("The view is stale").waitFor();
+  const text = await page.locator("#warning").innerText();
+  assert.match(text, /^The view is stale, and \d+ s old: the broker gives no valid answer$/);
+  await page.waitForFunction((first) => document.querySelector("#warning")?.textContent !== first, text);
+  assert.deepEqual((await page.locator("#summary dd").allTextContents()).slice(1), ["? of 3", "? of 1", "–"]);
+  const readFilter = () => page.locator("main").evaluate((element) => getComputedStyle(element).filter);
+  assert.equal(await readFilter(), "grayscale(1)");
+  await page.unrouteAll({ behavior: "wait" });
+  await page.locator("#summary dd", { hasText: "3 of 3" }).waitFor();
+  assert.equal(await readFilter(), "none");
+});
+
+/** @type {(health: string) => Promise<unknown>} */
+function waitForTitle(health) {
+  return page.waitForFunction((title) => document.title === title, `walbroker: ${health}`);
+}
+
+test("keeps the title of a hidden tab current, without a scan", async () => {
+  // Playwright makes every page visible.
+  await page.evaluate(() => Object.defineProperty(document, "hidden", { value: true, configurable: true }));
+  await page.waitForResponse("**/api/fleet*");
+  await page.waitForResponse("**/api/fleet*");
+  await page.route("**/api/rankings*", () => assert.fail("a hidden tab requests the rankings"));
+  for (const [signal, health] of /** @type {const} */ ([
+    ["SIGSTOP", "critical"],
+    ["SIGCONT", "ok"],
+  ])) {
+    for (const name of ["log-node-1", "log-node-2"]) signalNode(name, signal);
+    await waitForTitle(health);
+  }
+  const frozenTitle = await page.evaluate(() => document.dispatchEvent(new Event("freeze")) && document.title);
+  assert.equal(frozenTitle, "walbroker: unknown");
+  await page.unrouteAll({ behavior: "wait" });
+  await page.evaluate(() => Reflect.deleteProperty(document, "hidden"));
+  await waitForTitle("ok");
 });
 
 test("shows a timeline in alarm", async () => {
