@@ -113,6 +113,7 @@ mod tests {
             exclusion: None,
             takeover: None,
             alarm: None,
+            is_empty_after_loss: false,
         };
         let generations = Arc::new([1, 2, 3].map(|node| (NodeId(node), Generation(1))).into());
         StateSample {

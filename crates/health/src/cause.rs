@@ -40,8 +40,8 @@ define_causes! {
     "alarm: a stored segment differs from the committed log, so trimming is stopped",
     "The replicas with the alarm keep their bytes. If one is unverified and names no segment, start its peers, and run `walbroker timeline repair`. Otherwise find what wrote the named segment, or else the one at the uploaded LSN. See 'Alarms' in docs/operations.md.";
     LogLost, "log_lost", Critical,
-    "alarm: every replica ends below a committed LSN, so the timeline is stopped",
-    "Two disks were lost, or a client announced a false commit. Run `walbroker timeline repair`, which says what can be resumed.";
+    "alarm: every replica ends below a committed LSN or has lost its disk, so the timeline is stopped",
+    "Several disks were lost, or a trusted writer announced a false commit. Run `walbroker timeline repair`, which says what can be resumed.";
     TailMissing, "tail_missing", Critical,
     "offloaded log bytes are missing from the object store, and no peer has supplied them",
     "Check the store, start the log nodes that are down, and restore whatever was deleted under tails/. Appends still commit.";

@@ -66,6 +66,12 @@ pub enum Action {
         task: TaskId,
         plan: ReadPlan,
     },
+    /// Like `Read`, for committed bytes in a tail object that may be lost. After a failure, read them
+    /// from a peer. Report [`Completion::Read`].
+    ReadWithPeers {
+        task: TaskId,
+        plan: ReadPlan,
+    },
     /// Read one segment and create it in the object store if it is absent. Report success with
     /// [`Completion::SegmentWritten`].
     Upload {
@@ -93,12 +99,6 @@ pub enum Action {
         plans: Vec<ReadPlan>,
     },
     ListTails,
-    /// Find the end of the stored segments of a timeline whose log is empty at `start_lsn`.
-    FindSegmentsEnd {
-        timeline: TimelineId,
-        segment_size: SegmentSize,
-        start_lsn: Lsn,
-    },
     /// Test whether the object store accepts this node's writes.
     ProbeStore,
     /// Store a [`walbroker_core::storage::DeletionIntent`], read the catalog, and delete the object only if
@@ -175,11 +175,6 @@ pub enum Completion {
     ChangeAdmission,
     /// `None` if the listing failed.
     ListTails(Option<TailListing>),
-    FindSegmentsEnd {
-        timeline: TimelineId,
-        /// `start_lsn` if the store has no segment, and `None` if a request failed.
-        end_lsn: Option<Lsn>,
-    },
     ProbeStore {
         is_writable: bool,
     },

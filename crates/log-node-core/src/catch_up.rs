@@ -45,14 +45,6 @@ enum DonorChoice {
     Preferred(NodeId),
 }
 
-/// The search for stored segments that contradict an empty log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum StoreCheck {
-    Due,
-    InFlight,
-    Complete,
-}
-
 #[derive(Debug)]
 pub(super) struct CatchUp {
     timeline: TimelineId,
@@ -70,7 +62,6 @@ pub(super) struct CatchUp {
     peer_grant_expiry: Option<Instant>,
     /// The last writer that the unverified replica has refused, which learns when that ends.
     pub(super) refused_writer: Option<(SessionId, Term)>,
-    pub(super) store_check: StoreCheck,
 }
 
 impl CatchUp {
@@ -87,7 +78,6 @@ impl CatchUp {
             recovery_deadline: None,
             peer_grant_expiry: None,
             refused_writer: None,
-            store_check: StoreCheck::Due,
         }
     }
 

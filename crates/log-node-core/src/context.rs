@@ -50,6 +50,8 @@ pub(super) struct Context {
     /// Runs tail recovery. Its links and generations serve all other peer traffic too.
     pub(super) writer: Writer,
     pub(super) actions: VecDeque<Action>,
+    /// The replicas that are to store their `commit_lsn`, each with its deadline, earliest first.
+    pub(super) commit_saves: VecDeque<(Instant, TimelineId)>,
     pub(super) admission: AdmissionController,
     pub(super) disk: DiskQueue,
     pub(super) disk_usage: DiskUsage,
@@ -66,10 +68,6 @@ pub(super) struct Context {
     /// Each has the [`StoreHealth::resumption_count`] of its start.
     pub(super) comparisons: TransferQueue<(TimelineId, SegmentIndex), TimelineId, ActiveComparison>,
     pub(super) detachments: TransferQueue<TimelineId, TimelineId, ActiveDetachment>,
-    /// The replicas that wait for `store_check_count` to fall below its limit.
-    pub(super) queued_store_checks: VecDeque<TimelineId>,
-    /// The number of [`Action::FindSegmentsEnd`] in flight.
-    pub(super) store_check_count: usize,
     pub(super) cache: RecordCache,
     pub(super) gap_bytes: TenantUsage,
     pub(super) replica_count: u64,
@@ -110,6 +108,7 @@ impl Context {
             sessions: Sessions::default(),
             writer: Writer::new(WriterSettings::default()),
             actions: VecDeque::new(),
+            commit_saves: VecDeque::new(),
             admission: AdmissionController::new(settings.disk_stall_timeout),
             disk: DiskQueue::default(),
             disk_usage,
@@ -123,8 +122,6 @@ impl Context {
             uploads: UploadQueue::new(settings.transfer_bytes, settings.max_upload_count),
             comparisons: TransferQueue::new(MAX_COMPARISON_COUNT, 0),
             detachments: TransferQueue::new(MAX_DETACHMENT_COUNT, MAX_DETACHMENT_BYTES),
-            queued_store_checks: VecDeque::new(),
-            store_check_count: 0,
             cache: RecordCache::default(),
             gap_bytes: TenantUsage::default(),
             replica_count: 0,

@@ -310,12 +310,6 @@ impl LogNode {
             } => self.handle_offload_result(tail, is_stored, &unreadable_indexes),
             Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
             Completion::ListTails(tails) => self.handle_tail_listing(tails),
-            Completion::FindSegmentsEnd { timeline, end_lsn } => {
-                self.context.store_check_count -= 1;
-                self.update_replica(timeline, |replica, context| {
-                    replica.finish_store_check(context, end_lsn)
-                });
-            }
             Completion::ProbeStore { is_writable } => {
                 self.context.store.finish_probe(now, is_writable)
             }
@@ -425,11 +419,6 @@ impl LogNode {
         }
         while let Some(timeline) = self.context.detachments.pop_admissible() {
             self.update_replica(timeline, Replica::admit_detachment);
-        }
-        while self.context.store_check_count < replica::MAX_STORE_CHECK_COUNT
-            && let Some(timeline) = self.context.queued_store_checks.pop_front()
-        {
-            self.update_replica(timeline, Replica::admit_store_check);
         }
         // Catch-up yields the disk to commits.
         if self.context.disk.get_unsynced_bytes() <= self.context.settings.transfer_bytes / 4 {

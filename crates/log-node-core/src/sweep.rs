@@ -45,6 +45,13 @@ impl LogNode {
             self.release_early_requests();
             self.probe_silent_writers(gap);
             self.maintain_replicas();
+            while let Some((_, timeline)) = self
+                .context
+                .commit_saves
+                .pop_front_if(|(deadline, _)| *deadline <= now)
+            {
+                self.update_replica(timeline, Replica::run_scheduled_save);
+            }
             self.maintain_tails();
             self.context.maintain_exclusions();
             self.send_heartbeats();

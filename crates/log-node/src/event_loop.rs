@@ -377,6 +377,9 @@ impl EventLoop {
                     self.start_read_batch();
                 }
             }
+            Action::ReadWithPeers { task, plan } => {
+                self.start_task(|storage| storage.read_with_peers(task, plan))
+            }
             Action::Upload { plan, segment } => {
                 self.start_task(|storage| storage.upload_segment(plan, segment))
             }
@@ -395,12 +398,6 @@ impl EventLoop {
                 self.start_task(|storage| storage.offload_tails(tail, plans))
             }
             Action::ListTails => self.start_task(Storage::list_tails),
-            Action::FindSegmentsEnd {
-                timeline,
-                segment_size,
-                start_lsn,
-            } => self
-                .start_task(|storage| storage.find_segments_end(timeline, segment_size, start_lsn)),
             Action::ProbeStore => self.start_task(Storage::probe_store),
             Action::DeleteTail(tail) => drop(tokio::spawn(self.storage.clone().delete_tail(tail))),
             Action::ExcludeNodes(nodes) => self.start_task(|storage| storage.exclude_nodes(nodes)),

@@ -8,7 +8,6 @@ mod event_loop;
 mod health;
 mod loop_thread;
 mod metrics;
-mod offloaded_logs;
 mod peer_reader;
 mod read_ahead;
 mod registration_file;

@@ -13,14 +13,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
 use walbroker_catalog::{AdmissionChange, Catalog, Change};
 use walbroker_core::storage::{DeletionIntent, TailId};
-use walbroker_core::{Generation, Lsn, NodeId, SegmentSize, TimelineId};
+use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_log_node_core::{Completion, NodeIdentity, ReadPart, ReadPlan, TaskId};
 use walbroker_log_store::LogReader;
 use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, DetachedFiles, DigestFile, RemoteStore, StoreError};
 use walbroker_service::ObjectVerifier;
 
-use crate::offloaded_logs::OffloadedEnds;
 use crate::peer_reader::{PeerReader, read_from_peers};
 use crate::read_ahead::PrefetchedBlocks;
 use crate::segment_reader::SegmentReader;
@@ -77,7 +76,6 @@ pub(crate) struct Storage {
     deleting_tails: Arc<Mutex<BTreeSet<TailId>>>,
     /// The tail objects of which a read has failed its checksum.
     corrupt_tails: Arc<Mutex<BTreeSet<TailId>>>,
-    offloaded_ends: Arc<OffloadedEnds>,
 }
 
 impl Storage {
@@ -109,7 +107,6 @@ impl Storage {
             tail_deletions: Arc::new(Semaphore::new(MAX_TAIL_DELETION_COUNT)),
             deleting_tails: Arc::default(),
             corrupt_tails: Arc::default(),
-            offloaded_ends: Arc::default(),
         }
     }
 
@@ -131,6 +128,14 @@ impl Storage {
             }
         });
         let result = concatenate_reads(reads.collect()).await;
+        Completion::Read {
+            task,
+            result: result.map_err(|error| error.to_string()),
+        }
+    }
+
+    pub(crate) async fn read_with_peers(self, task: TaskId, plan: ReadPlan) -> Completion {
+        let result = self.read_or_fetch_range(plan).await;
         Completion::Read {
             task,
             result: result.map_err(|error| error.to_string()),
@@ -237,29 +242,6 @@ impl Storage {
             tracing::warn!(%error, "tail deletion failed");
         }
         self.deleting_tails.lock().await.remove(&tail);
-    }
-
-    pub(crate) async fn find_segments_end(
-        self,
-        timeline: TimelineId,
-        segment_size: SegmentSize,
-        start_lsn: Lsn,
-    ) -> Completion {
-        let mut members = vec![self.node];
-        if let Some(spec) = self.catalog.get_catalog().get_timeline(timeline) {
-            members.extend(spec.membership.iter_peers(self.node));
-        }
-        let search = async {
-            let search = (self.offloaded_ends).find_end_lsn(&self.remote, timeline, members);
-            let offloaded_lsn = search.await?;
-            let search = (self.remote).find_segments_end(timeline, segment_size, start_lsn);
-            Ok::<_, StoreError>(search.await?.max(offloaded_lsn))
-        };
-        let end_lsn = (search.await)
-            .inspect_err(|error| tracing::warn!(%timeline, %error, "segment listing failed"))
-            .ok()
-            .map(|lsn| lsn.unwrap_or(start_lsn));
-        Completion::FindSegmentsEnd { timeline, end_lsn }
     }
 
     pub(crate) async fn probe_store(self) -> Completion {

@@ -93,6 +93,7 @@ impl Samples {
                 generation: Generation(counter),
                 partner: NodeId(node as u32),
             }),
+            is_empty_after_loss: self.get_flag(1),
             opened_term: Term(self.numbers[0]),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }

@@ -100,8 +100,6 @@ pub(crate) enum StoreRequest {
     PutIntent(NodeId, DeletionIntent),
     DeleteTail(NodeId, TailId),
     ListTails(NodeId),
-    /// With the timeline's `start_lsn`.
-    FindSegmentsEnd(TimelineId, Lsn),
     Probe,
     /// Commits those that are still valid.
     CommitChanges(Vec<Change>),
@@ -135,7 +133,6 @@ pub(crate) enum StoreReply {
     /// Detached bytes differ from an object whose digest a member has verified.
     Superseded,
     Tails(TailListing),
-    SegmentsEnd(Lsn),
     Manifest(Manifest),
 }
 
@@ -192,11 +189,6 @@ impl ObjectStore {
                 self.tails.remove(&(node, tail));
                 self.intents
                     .retain(|key| (key.0, key.1.tail) != (node, tail));
-            }
-            StoreRequest::FindSegmentsEnd(timeline, start_lsn) => {
-                let last_key = self.segments.keys().rfind(|key| key.0 == timeline);
-                let end_lsn = last_key.map(|(_, index)| Lsn((index.0 + 1) * SEGMENT_BYTES));
-                return StoreReply::SegmentsEnd(end_lsn.unwrap_or(start_lsn));
             }
             StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node)),
             StoreRequest::VerifySegment(..)

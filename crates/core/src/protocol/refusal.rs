@@ -44,7 +44,9 @@ pub enum TrimBlocker {
 pub enum Alarm {
     #[error("a stored segment differs from the committed log, so trimming is stopped")]
     SegmentMismatch,
-    #[error("every replica ends below an LSN that was committed, so the timeline is stopped")]
+    #[error(
+        "every replica ends below an LSN that was committed or has lost its disk, so the timeline is stopped"
+    )]
     LogLost,
 }
 

@@ -155,6 +155,9 @@ pub struct ReplicaState {
     /// Whether a candidate or writer has used the replica within the tail recovery timeout.
     pub is_writer_active: bool,
     pub alarm: Option<Alarm>,
+    /// The unverified replica has a damaged or new disk without any byte, and no verified peer has answered it.
+    #[serde(skip)]
+    pub is_empty_after_loss: bool,
     /// When every upload lease that the replica has granted will have expired. `None` if unknown.
     pub grant_remaining_millis: Option<u32>,
     /// The member with which the replica forms no more quorums.

@@ -314,12 +314,11 @@ impl Replica {
         let Some(reconciliation) = &self.reconciliation else {
             return;
         };
-        if reconciliation.is_complete(&self.acceptor) && !self.has_tail(context, TailState::Suspect)
+        if reconciliation.is_complete(&self.acceptor)
+            && !self.has_tail(context, TailState::Suspect)
+            && !self.is_empty_after_loss()
         {
             let promise = reconciliation.find_unanimous_promise();
-            if self.request_store_check(context) {
-                return;
-            }
             if let Some(promise) = promise {
                 self.acceptor.raise_promises(promise.term, promise);
             }
@@ -343,9 +342,10 @@ impl Replica {
         }
     }
 
-    /// Raises the alarm once every peer has shown that it lacks the witnessed bytes too. A peer
-    /// that does not answer may still have them.
+    /// Raises the alarm once every peer has shown that it lacks the witnessed bytes too, or has lost
+    /// its disk too. A peer that does not answer may still have them.
     fn detect_log_loss(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) {
+        let are_both_empty = self.is_empty_after_loss() && state.is_empty_after_loss;
         let (Some(reconciliation), Some(catch_up)) = (&self.reconciliation, &mut self.catch_up)
         else {
             return;
@@ -357,7 +357,12 @@ impl Replica {
             && reconciliation.has_reached_target(&self.acceptor)
             && !reconciliation.is_complete(&self.acceptor)
             && state.get_position() <= self.acceptor.get_position();
-        if catch_up.count_answer(&self.spec.membership, context.node, donor, is_short) {
+        if catch_up.count_answer(
+            &self.spec.membership,
+            context.node,
+            donor,
+            is_short || are_both_empty,
+        ) {
             self.raise_alarm(context, Alarm::LogLost);
         }
     }

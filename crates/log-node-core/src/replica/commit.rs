@@ -3,14 +3,18 @@
 //! `acceptor.commit_lsn` ends the committed bytes of this log, and never falls. `witnessed.lsn` is the
 //! highest commit known anywhere, so a best log that ends below it has lost data.
 
+use std::time::Duration;
+
 use walbroker_core::protocol::{Alarm, Refusal};
 use walbroker_core::{Lsn, Term, TermHistory};
 
 use super::Replica;
 use crate::context::Context;
 
-/// Limits the committed terms that a history keeps for offloaded bytes. Every state carries them.
+/// Limits the committed terms that a history keeps for untrimmed bytes. Every state carries them.
 const MAX_KEPT_TERM_COUNT: usize = 16;
+/// An active replica writes its metadata this often, so that an append writes none.
+const COMMIT_SAVE_DELAY: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// Learns that `term` was elected, and that `commit_lsn` was committed in it or earlier.
@@ -30,29 +34,43 @@ impl Replica {
         self.learn_commit(term, commit_lsn.min(self.acceptor.end_lsn));
     }
 
-    /// Returns the LSN from which the history is kept. Without a common term, a peer that holds the
-    /// offloaded bytes would have to fetch them again, which needs the store.
+    /// Returns the LSN from which the history is kept. A peer that has lost its `commit_lsn` in a crash
+    /// keeps its bytes only if it finds a common term, and they may be the last readable copy.
     fn find_history_lsn(&self) -> Lsn {
-        let start_lsn = self.log.get_start_lsn();
-        if start_lsn == self.get_trimmed_lsn() {
-            return Lsn(u64::MAX);
-        }
         let mut entries = self.acceptor.history.as_slice().iter();
         let oldest = entries.nth_back(MAX_KEPT_TERM_COUNT - 1);
-        oldest.map_or(start_lsn, |entry| start_lsn.max(entry.lsn + 1))
+        self.get_trimmed_lsn()
+            .max(oldest.map_or(Lsn(0), |entry| entry.lsn + 1))
+    }
+
+    /// Stores `commit_lsn` at once if it covers another segment, and otherwise within
+    /// [`COMMIT_SAVE_DELAY`]. After a crash, only the stored part is safe from truncation by a pruned history.
+    pub(super) fn save_commit(&mut self, context: &mut Context) {
+        let commit_lsn = self.acceptor.commit_lsn;
+        if commit_lsn <= self.saved_commit_lsn {
+            return;
+        }
+        if self.spec.segment_size.round_down(commit_lsn) > self.saved_commit_lsn {
+            self.saved_commit_lsn = commit_lsn;
+            self.save_positions(context);
+        } else if !std::mem::replace(&mut self.is_save_scheduled, true) {
+            context
+                .commit_saves
+                .push_back((context.now + COMMIT_SAVE_DELAY, self.spec.id));
+        }
+    }
+
+    pub(crate) fn run_scheduled_save(&mut self, context: &mut Context) {
+        (self.saved_commit_lsn, self.is_save_scheduled) = (self.acceptor.commit_lsn, false);
+        self.save_positions(context);
     }
 
     /// Learns that the log lacks committed bytes up to `lsn`, which a removed node holds.
     pub(crate) fn record_loss(&mut self, context: &mut Context, lsn: Lsn) {
-        self.record_missing_commit(context, lsn);
-        self.raise_alarm(context, Alarm::LogLost);
-    }
-
-    /// Stores that `lsn`, which is beyond this log, is committed.
-    pub(super) fn record_missing_commit(&mut self, context: &mut Context, lsn: Lsn) {
         self.witnessed.lsn = self.witnessed.lsn.max(lsn);
         self.overdue.lsn = self.witnessed.lsn;
         self.log.save_metadata(context);
+        self.raise_alarm(context, Alarm::LogLost);
     }
 
     /// Refuses a later log that lacks committed bytes, of which this replica may have the last copy.

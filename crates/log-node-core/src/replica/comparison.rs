@@ -30,8 +30,6 @@ const CATCH_UP_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct SegmentComparisons {
     /// Every segment below it has matched, is detached, or was never held.
     pub(super) matched_lsn: Lsn,
-    /// The stored metadata confirms the commit of the segments below it.
-    saved_lsn: Lsn,
     pending: Option<Box<PendingComparisons>>,
 }
 
@@ -66,7 +64,6 @@ impl SegmentComparisons {
             matched_lsn: Lsn(lsn
                 .checked_next_multiple_of(segment_size.to_bytes())
                 .unwrap_or(lsn)),
-            saved_lsn: Lsn(lsn),
             pending: None,
         }
     }
@@ -162,16 +159,6 @@ impl Replica {
             && self.find_mismatched_segment().is_none()
         {
             self.clear_alarm(Alarm::SegmentMismatch);
-        }
-    }
-
-    /// Stores `commit_lsn` once it covers another segment. After a crash, catch-up would otherwise
-    /// truncate that segment as uncommitted if the donor's history no longer reaches it.
-    pub(super) fn save_committed_segments(&mut self, context: &mut Context) {
-        let lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
-        if lsn > self.comparisons.saved_lsn.max(self.log.get_start_lsn()) {
-            self.comparisons.saved_lsn = lsn;
-            self.log.save_metadata(context);
         }
     }
 

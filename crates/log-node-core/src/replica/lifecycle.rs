@@ -102,6 +102,8 @@ impl Replica {
                 term: acceptor.history.get_term(),
                 lsn: witnessed_lsn,
             },
+            saved_commit_lsn: acceptor.commit_lsn,
+            is_save_scheduled: false,
             overdue: Witness::default(),
             needs_review: true,
             acceptor,
@@ -229,6 +231,7 @@ impl Replica {
         if self.alarm == Some(Alarm::LogLost) {
             // As after a crash, the commit is learned again, now from a log that may have replaced these bytes.
             self.acceptor.commit_lsn = self.log.get_start_lsn();
+            self.saved_commit_lsn = self.acceptor.commit_lsn;
             self.restart_comparisons(context);
         }
         self.witnessed.lsn = self
@@ -239,6 +242,9 @@ impl Replica {
         self.detach_writer(context);
         self.clear_alarm(Alarm::LogLost);
         self.log.save_metadata(context);
+        if end_lsn <= self.spec.start_lsn {
+            self.accept_empty_log(context);
+        }
         self.restart_reconciliation(context);
     }
 
@@ -263,7 +269,7 @@ impl Replica {
         }
     }
 
-    fn start_reconciliation(&mut self, context: &mut Context, cause: UnverifiedCause) {
+    pub(super) fn start_reconciliation(&mut self, context: &mut Context, cause: UnverifiedCause) {
         self.reconciliation = Some(Box::new(Reconciliation::new(
             cause,
             context.node,

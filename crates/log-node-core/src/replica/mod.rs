@@ -34,7 +34,6 @@ use walbroker_core::{FormatLevel, Instant, Lsn, NodeId, Term};
 use self::comparison::SegmentComparisons;
 pub(super) use self::comparison::{ActiveComparison, MAX_COMPARISON_COUNT};
 pub(super) use self::detachment::{ActiveDetachment, MAX_DETACHMENT_BYTES, MAX_DETACHMENT_COUNT};
-pub(super) use self::empty_log::MAX_STORE_CHECK_COUNT;
 pub(super) use self::reads::refuse_read;
 use self::replication::Gap;
 use super::catch_up::CatchUp;
@@ -66,6 +65,10 @@ pub(super) struct Replica {
 
     log: Log,
     page_durable_lsn: Lsn,
+    /// The disk has at least this `commit_lsn` once the queued writes are durable.
+    saved_commit_lsn: Lsn,
+    /// Whether the timeline is in [`Context::commit_saves`].
+    is_save_scheduled: bool,
     witnessed: Witness,
     /// The part of `witnessed` that should have arrived from the writer by now.
     overdue: Witness,
@@ -169,7 +172,7 @@ impl Replica {
     }
 
     fn serve_committed(&mut self, context: &mut Context) {
-        self.save_committed_segments(context);
+        self.save_commit(context);
         self.advance_streams(context);
         self.maintain_upload(context);
     }

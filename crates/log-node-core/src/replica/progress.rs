@@ -49,6 +49,7 @@ impl Replica {
             is_streaming: self.streams.is_leased(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,
+            is_empty_after_loss: self.is_empty_after_loss(),
             exclusion: context.find_exclusion(&self.spec.membership),
             takeover: self.get_extended_takeover(context),
             grant_remaining_millis: self

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use walbroker_core::Lsn;
 use walbroker_core::flow::Account;
 use walbroker_core::protocol::{
-    Fetch, Fetched, MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplyBody, RequestTag,
+    Fetch, Fetched, MAX_CHUNK_BYTES, Read, ReadReply, Refusal, ReplyBody, RequestTag, SessionRole,
 };
 
 use super::Replica;
 use crate::context::Context;
 use crate::read_queue::{PendingRead, ReadPurpose};
-use crate::{Action, ReadPlan, SessionId, TaskId};
+use crate::tail_table::TailState;
+use crate::{Action, ReadPart, ReadPlan, SessionId, TaskId};
 
 /// A stream sends this much from the cache without admission. Its credit bounds the total.
 const MAX_LIVE_BYTES: u64 = 16 << 10;
@@ -27,7 +28,9 @@ impl Replica {
         session: SessionId,
         read: Read,
     ) -> Result<(), Refusal> {
-        self.check_readable(read.lsn)?;
+        if !self.may_supply_peer(context, session, read.lsn) {
+            self.check_readable(read.lsn)?;
+        }
         if read.max_bytes == 0 {
             return Err(Refusal::Malformed("max_bytes is 0".to_owned()));
         }
@@ -46,6 +49,18 @@ impl Replica {
             },
         );
         Ok(())
+    }
+
+    /// Returns whether `session` is a peer's, and may read the byte at `lsn` even from an unverified
+    /// replica. This may be the last copy, and the peers' answers have shown that no repair replaced it.
+    fn may_supply_peer(&self, context: &Context, session: SessionId, lsn: Lsn) -> bool {
+        is_peer_session(context, session)
+            && self.alarm.is_none()
+            && self
+                .reconciliation
+                .as_ref()
+                .is_some_and(|reconciliation| reconciliation.has_enough_answers())
+            && (self.spec.start_lsn..self.get_readable_lsn()).contains(&lsn)
     }
 
     /// Answers a peer with the bytes after the prefix that its log shares with this one.
@@ -99,10 +114,21 @@ impl Replica {
             TaskId(context.allocate_id()),
             self.plan_read(read.get_admitted_range()),
         );
-        context.actions.push_back(Action::Read {
-            task,
-            plan: plan.clone(),
-        });
+        let is_suspect = |part: &ReadPart| matches!(part, ReadPart::Tail(tail, _) if context.tails.get_state(context.now, *tail) != TailState::Stored);
+        // A peer's read is not passed on, because it could return to that peer.
+        let action = if plan.parts.iter().any(is_suspect) && !is_peer_session(context, read.session)
+        {
+            Action::ReadWithPeers {
+                task,
+                plan: plan.clone(),
+            }
+        } else {
+            Action::Read {
+                task,
+                plan: plan.clone(),
+            }
+        };
+        context.actions.push_back(action);
         context.reads.start_read(task, read, plan);
     }
 
@@ -282,6 +308,11 @@ impl Replica {
         }
         refuse_read(context, read, Refusal::Unavailable(error));
     }
+}
+
+fn is_peer_session(context: &Context, session: SessionId) -> bool {
+    let state = context.sessions.get_session(session);
+    state.is_some_and(|state| matches!(state.role, SessionRole::Peer { .. }))
 }
 
 pub(crate) fn refuse_read(context: &mut Context, read: &PendingRead, refusal: Refusal) {

@@ -31,8 +31,6 @@ pub(super) struct Cluster {
     /// The reads of these nodes, which only a test completes.
     pub(super) held_reads: BTreeMap<NodeId, Vec<(TaskId, ReadPlan)>>,
     pub(super) events: Vec<(NodeId, Event)>,
-    /// The requested [`Action::FindSegmentsEnd`], which only a test completes.
-    pub(super) store_checks: Vec<(NodeId, TimelineId)>,
     isolated_nodes: BTreeSet<NodeId>,
     /// The session of each (client, server) pair of nodes.
     links: BTreeMap<(NodeId, NodeId), SessionId>,
@@ -75,7 +73,6 @@ impl Cluster {
             held_syncs: BTreeSet::new(),
             held_reads: BTreeMap::new(),
             events: Vec::new(),
-            store_checks: Vec::new(),
             isolated_nodes: BTreeSet::new(),
             links: BTreeMap::new(),
             sessions: Vec::new(),
@@ -264,9 +261,6 @@ impl Cluster {
                     }
                     Action::ReopenSessions(_) => self.close_links(node),
                     Action::RecordEvent(event) => self.events.push((node, event)),
-                    Action::FindSegmentsEnd { timeline, .. } => {
-                        self.store_checks.push((node, timeline))
-                    }
                     _ => {}
                 }
             } else if process.is_writing() && !self.held_syncs.contains(&node) {

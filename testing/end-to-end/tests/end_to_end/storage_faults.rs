@@ -1,6 +1,7 @@
 //! Log nodes with full disks, damaged files and objects, and few descriptors.
 
 mod removal;
+mod unreadable_bytes;
 
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -124,37 +125,71 @@ async fn replace_all_disks(cluster: &mut TestCluster) {
 }
 
 #[tokio::test]
-async fn loss_of_every_disk_stops_only_the_timelines_with_stored_segments() {
+async fn loss_of_every_disk_stops_every_timeline_and_a_bulk_repair_spares_those_with_segments() {
     let mut cluster = create_cluster().await;
     cluster.start_nodes().await.unwrap();
     let client = cluster.connect_client().await;
     let stored = create_log(&client, ConsumerSpec::NONE, 16 << 10, 32 << 10).await;
+    let short = create_log(&client, ConsumerSpec::NONE, 16 << 10, 100).await;
     let empty = create_log(&client, ConsumerSpec::NONE, 16 << 10, 0).await;
-    let (reader, end_lsn) = (client.get_reader(), Lsn(32 << 10));
+    let consumed = create_log(&client, ABSENT_CONSUMER, 16 << 10, 100).await;
     wait_until("the segments are uploaded", async || {
-        let state = reader.get_replica_state(NODES[0], stored).await;
-        state.is_ok_and(|state| state.progress.uploaded_lsn == end_lsn)
+        let state = client
+            .get_reader()
+            .get_replica_state(NODES[0], stored)
+            .await;
+        state.is_ok_and(|state| state.progress.uploaded_lsn == Lsn(32 << 10))
     })
     .await;
     replace_all_disks(&mut cluster).await;
-    let mut witnessed_lsn = Lsn(0);
-    for node in NODES {
-        wait_until("the replica reports the lost log", async || {
-            reader
-                .get_replica_state(node, stored)
-                .await
-                .is_ok_and(|state| {
+    for (flags, resumed_timelines) in [(&[][..], &[][..]), (&["--accept-loss"], &[short, empty])] {
+        wait_for_lost_logs(&client, &[stored, short, empty, consumed]).await;
+        let command = cluster
+            .build_command(&[&["timeline", "repair", "--all-empty", "--json"], flags].concat());
+        let output = tokio::process::Command::from(command)
+            .output()
+            .await
+            .unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        let entries: Vec<serde_json::Value> = serde_json::from_slice(&output.stdout).unwrap();
+        for (timeline, expected_error) in [
+            (stored, Some("up to LSN 32768")),
+            (consumed, Some("--consumer-lsn")),
+            (short, None),
+            (empty, None),
+        ] {
+            let entry = entries
+                .iter()
+                .find(|entry| entry["timeline"] == timeline.to_string())
+                .unwrap();
+            assert_eq!(entry["is_resumed"], resumed_timelines.contains(&timeline));
+            match expected_error {
+                Some(text) => assert!(entry["error"].as_str().unwrap().contains(text), "{entry}"),
+                None => assert!(entry["error"].is_null(), "{entry}"),
+            }
+        }
+    }
+    for timeline in [short, empty] {
+        let writer = client.open_writer(timeline).await.unwrap();
+        assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
+    }
+    wait_for_lost_logs(&client, &[stored, consumed]).await;
+}
+
+/// Fails if a replica of `timelines` is verified before each has raised the alarm.
+async fn wait_for_lost_logs(client: &Client, timelines: &[TimelineId]) {
+    for &timeline in timelines {
+        for node in NODES {
+            wait_until("the replica reports the lost log", async || {
+                let state = client.get_reader().get_replica_state(node, timeline).await;
+                state.is_ok_and(|state| {
                     assert!(!state.progress.is_verified, "{state:?}");
-                    // A replica that a peer has told of the loss does not ask the store.
-                    witnessed_lsn = witnessed_lsn.max(state.witnessed_lsn);
                     state.alarm == Some(Alarm::LogLost)
                 })
-        })
-        .await;
+            })
+            .await;
+        }
     }
-    assert_eq!(witnessed_lsn, end_lsn);
-    let writer = client.open_writer(empty).await.unwrap();
-    assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
 }
 
 #[tokio::test]
@@ -176,7 +211,6 @@ async fn expect_stop_with_offloaded_tail(offloading_nodes: &[NodeId]) {
     cluster.start_nodes().await.unwrap();
     let client = cluster.connect_client().await;
     let offloaded = create_log(&client, ConsumerSpec::NONE, 1 << 20, 10_000).await;
-    let empty = create_log(&client, ConsumerSpec::NONE, 1 << 20, 0).await;
     create_log(&client, ABSENT_CONSUMER, 32 << 20, FILLER_BYTES).await;
     for &node in offloading_nodes {
         wait_until("the tail is offloaded", async || {
@@ -185,59 +219,11 @@ async fn expect_stop_with_offloaded_tail(offloading_nodes: &[NodeId]) {
         .await;
     }
     replace_all_disks(&mut cluster).await;
-    for node in NODES {
-        wait_until("the replica reports the lost log", async || {
-            let state = client.get_reader().get_replica_state(node, offloaded).await;
-            state.is_ok_and(|state| {
-                assert!(!state.progress.is_verified, "{state:?}");
-                state.alarm == Some(Alarm::LogLost)
-            })
-        })
-        .await;
-    }
-    let writer = client.open_writer(empty).await.unwrap();
-    assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
+    wait_for_lost_logs(&client, &[offloaded]).await;
     let arguments = ["timeline", "repair", &offloaded.to_string(), "--end-lsn=0"];
-    for node in NODES {
-        // A replica that a peer has told of the loss asks the store only after the first repair.
-        wait_until("the repaired replica is verified", async || {
-            let mut repair = tokio::process::Command::from(cluster.build_command(&arguments));
-            repair.output().await.unwrap();
-            let state = client.get_reader().get_replica_state(node, offloaded).await;
-            state.is_ok_and(|state| state.progress.is_verified)
-        })
-        .await;
-    }
+    cluster.run_command(&arguments).await;
     let writer = client.open_writer(offloaded).await.unwrap();
     assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
-}
-
-#[tokio::test]
-async fn known_issue_loss_of_every_disk_restarts_a_timeline_without_a_stored_segment() {
-    let mut cluster = create_cluster().await;
-    cluster.start_nodes().await.unwrap();
-    let client = cluster.connect_client().await;
-    let timeline = create_log(&client, ConsumerSpec::NONE, 16 << 10, 100).await;
-    replace_all_disks(&mut cluster).await;
-    let mut has_alarm = false;
-    for node in NODES {
-        wait_until("the replica is verified or has an alarm", async || {
-            let state = client.get_reader().get_replica_state(node, timeline).await;
-            state.is_ok_and(|state| {
-                has_alarm |= state.alarm.is_some();
-                has_alarm || state.progress.is_verified
-            })
-        })
-        .await;
-    }
-    let shows = !has_alarm && {
-        let writer = client.open_writer(timeline).await.unwrap();
-        writer.append("record").await.unwrap() == Lsn(6)
-    };
-    assert!(
-        shows,
-        "known issue no longer shows: the timeline does not restart at LSN 0 without an alarm; remove it from docs/known-issues.md and invert this test"
-    );
 }
 
 #[tokio::test]

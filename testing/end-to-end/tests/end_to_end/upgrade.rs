@@ -1,5 +1,7 @@
 //! Runs release 0.5.0 beside this one, before and after `cluster upgrade`.
 
+mod replicas;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 

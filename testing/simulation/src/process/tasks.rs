@@ -39,6 +39,12 @@ fn build_request(
                 .read_plan(node, &plan)
                 .ok_or_else(|| "read failed".to_owned()),
         }),
+        Action::ReadWithPeers { task, plan } => Err(Completion::Read {
+            task,
+            result: world
+                .read_or_fetch_plan(node, &plan)
+                .ok_or_else(|| "read failed".to_owned()),
+        }),
         Action::Upload { plan, segment } => {
             let timeline = plan.timeline;
             let data = world
@@ -118,11 +124,6 @@ fn build_request(
             written.segment,
         )),
         Action::ListTails => Ok(StoreRequest::ListTails(node)),
-        Action::FindSegmentsEnd {
-            timeline,
-            start_lsn,
-            ..
-        } => Ok(StoreRequest::FindSegmentsEnd(timeline, start_lsn)),
         Action::ProbeStore => Ok(StoreRequest::Probe),
         Action::DeleteTail(tail) => {
             let generation = world.disks[&node].marker.expect("the node is running");
@@ -179,13 +180,6 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
         }
         (StoreRequest::CommitChanges(_), _) => Some(Completion::ChangeAdmission),
         (StoreRequest::ListTails(_), _) => Some(Completion::ListTails(None)),
-        (&StoreRequest::FindSegmentsEnd(timeline, _), reply) => Some(Completion::FindSegmentsEnd {
-            timeline,
-            end_lsn: match reply {
-                StoreReply::SegmentsEnd(lsn) => Some(lsn),
-                _ => None,
-            },
-        }),
         (StoreRequest::Probe, _) => Some(Completion::ProbeStore {
             is_writable: is_success,
         }),

@@ -229,7 +229,7 @@ impl Driver<'_> {
     fn poll_outputs(&mut self, input: &mut Input<'_>) -> bool {
         while let Some(action) = self.node.poll_action() {
             self.completions.push_back(match action {
-                Action::Read { task, plan } => {
+                Action::Read { task, plan } | Action::ReadWithPeers { task, plan } => {
                     let data = Some(vec![0; plan.get_byte_count() as usize].into());
                     let result = data.filter(|_| input.take_value()).ok_or_else(String::new);
                     Completion::Read { task, result }

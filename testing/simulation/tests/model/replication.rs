@@ -223,6 +223,7 @@ impl Replica {
             exclusion: None,
             takeover: None,
             alarm: None,
+            is_empty_after_loss: false,
         }
     }
 }

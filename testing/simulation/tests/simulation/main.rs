@@ -24,5 +24,6 @@ mod tenants;
 mod time_limits;
 mod trimming;
 mod unequal_budgets;
+mod unreadable_bytes;
 mod uploads;
 mod verification;

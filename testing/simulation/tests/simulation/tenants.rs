@@ -3,6 +3,7 @@
 //! The page servers run, so the checker fails on any alarm, and on every served, reported or stored
 //! byte that no quorum has acknowledged to [`WRITER`].
 
+use std::ops::Range;
 use std::time::Duration;
 
 use walbroker_core::protocol::{Append, Candidacy, Read, RequestBody, Vote};
@@ -139,13 +140,13 @@ const FAULTS: [(&str, ApplyFault); 10] = [
     }),
 ];
 
-/// Returns what `node` serves of the first [`END_LSN`] bytes.
-fn read_prefix(simulation: &mut Simulation, node: NodeId) -> Vec<u8> {
+/// Returns what `node` serves of `range` in one reply.
+pub(crate) fn read_bytes(simulation: &mut Simulation, node: NodeId, range: Range<u64>) -> Vec<u8> {
     let offset = simulation.get_faulty_read_data().len();
     let read = Read {
         request_id: 0,
-        lsn: Lsn(0),
-        max_bytes: END_LSN as u32,
+        lsn: Lsn(range.start),
+        max_bytes: (range.end - range.start) as u32,
     };
     simulation.send_faulty_request_to(node, TIMELINE, RequestBody::Read(read));
     simulation.run_seconds(2);
@@ -163,7 +164,7 @@ fn false_requests_of_a_tenant_change_nothing_whatever_fails_afterwards() {
             simulation.snapshot_disk(MEMBERS[1]);
             simulation.commit_bytes(END_LSN);
             simulation.run_seconds(1);
-            let expected = read_prefix(&mut simulation, MEMBERS[0]);
+            let expected = read_bytes(&mut simulation, MEMBERS[0], 0..END_LSN);
             assert_eq!(expected.len() as u64, END_LSN);
             cut_from_peers(&mut simulation, MEMBERS[0]);
             let request_count = send_attack(&mut simulation, &appends);
@@ -182,7 +183,7 @@ fn false_requests_of_a_tenant_change_nothing_whatever_fails_afterwards() {
             simulation.check_convergence();
             for node in [MEMBERS[0], MEMBERS[1]] {
                 assert!(simulation.has_committed_content(node, TIMELINE));
-                assert_eq!(read_prefix(&mut simulation, node), expected);
+                assert_eq!(read_bytes(&mut simulation, node, 0..END_LSN), expected);
             }
         }
     }

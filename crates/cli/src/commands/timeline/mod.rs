@@ -35,7 +35,7 @@ pub(crate) enum Command {
     Delete(catalog::DeleteArguments),
     /// List the timelines that retain or lag the most
     Top(top::Arguments),
-    /// Resume a timeline whose replicas all end below an LSN that was called committed
+    /// Resume timelines that have stopped because their replicas may lack committed bytes
     Repair(repair::Arguments),
 }
 

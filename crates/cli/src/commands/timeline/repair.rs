@@ -1,16 +1,21 @@
-//! `timeline repair`: resumes a timeline at the end of its best log.
+//! `timeline repair`: resumes a stopped timeline at the end of its best log, or all empty ones.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use serde::Serialize;
 use serde_json::json;
+use tokio::sync::Mutex;
 use tonic::Code;
-use walbroker_catalog::{ConsumerSpec, NodeSpec, NodeState, TimelineSpec};
-use walbroker_client::Client;
+use tonic::transport::Channel;
+use walbroker_catalog::{ConsumerSpec, NodeState, TimelineSpec};
+use walbroker_client::{Client, ClientSettings};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::protocol::{Alarm, ReplicaState};
-use walbroker_core::{Lsn, Membership};
+use walbroker_core::{Lsn, Membership, NodeId, ShardId, TimelineId};
 use walbroker_page_core::CheckpointView;
 use walbroker_proto::Identity;
 use walbroker_proto::v1::GetPageRequest;
@@ -18,76 +23,145 @@ use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_remote_store::checkpoints::ShardView;
 use walbroker_remote_store::{RemoteStore, StoreSettings};
 
-use super::TimelineArguments;
+use crate::catalog::read_catalog;
+use crate::output::{OutputArguments, format_table};
 
+const STORE_CONTEXT: &str = "the object store may hold later bytes";
 const PAGE_SERVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The timelines that `--all-empty` examines at once.
+const MAX_PARALLEL_REPAIR_COUNT: usize = 64;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    #[command(flatten)]
-    target: TimelineArguments,
+    /// Id of the timeline: 32 hexadecimal digits
+    #[arg(required_unless_present = "all_empty")]
+    timeline: Option<TimelineId>,
     /// Confirms the LSN at which the log resumes. Anything committed above it is given up
     #[arg(long, value_name = "LSN")]
     end_lsn: Option<Lsn>,
     /// The highest LSN that the timeline's external consumer has received. Stop that consumer first
     #[arg(long, value_name = "LSN")]
     consumer_lsn: Option<Lsn>,
+    /// List every stopped timeline whose replicas are all empty, as after the loss of every disk
+    #[arg(long, conflicts_with_all = ["timeline", "end_lsn", "consumer_lsn"])]
+    all_empty: bool,
+    /// With --all-empty: resume them at their start. Whatever only the lost disks held is given up
+    #[arg(long, requires = "all_empty", conflicts_with = "timeline")]
+    accept_loss: bool,
+    #[command(flatten)]
+    client: ClientSettings,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+/// What `--all-empty` has found for one stopped timeline.
+#[derive(Serialize)]
+struct BulkEntry {
+    timeline: TimelineId,
+    is_resumed: bool,
+    /// Why it cannot resume empty.
+    error: Option<String>,
+}
+
+/// The replicas' states of a timeline that needs a repair.
+struct StoppedLog {
+    end_lsn: Lsn,
+    /// The highest upload or checkpoint that a replica knows.
+    reported_lsn: Lsn,
+}
+
+/// Holds what the repairs of all timelines share.
+struct Repairer {
+    client: Client,
+    store: RemoteStore,
+    page_servers: Vec<(NodeId, PagesClient<Channel>)>,
+    checkpoints: Mutex<BTreeMap<ShardId, ShardView>>,
 }
 
 pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> {
-    let target = arguments.target;
-    let client = Client::connect_to_timeline(&target.client, target.timeline).await?;
-    let (spec, reader) = (
-        client.find_timeline(target.timeline).await?,
-        client.get_reader(),
-    );
-    let states = query_all_members(&client, &spec).await?;
-    let positions = states.iter().map(|state| state.get_position());
-    let end_lsn = positions.max().unwrap_or_default().end_lsn;
-    let witnessed_lsns = states.iter().map(|state| state.witnessed_lsn);
-    let witnessed_lsn = witnessed_lsns.max().unwrap_or_default();
-    ensure!(
-        witnessed_lsn > end_lsn
-            || states
-                .iter()
-                .any(|state| state.alarm == Some(Alarm::LogLost)),
-        "timeline {} needs no repair: its best log ends at LSN {end_lsn}, which covers every known commit",
-        spec.id
-    );
-
-    // New appends would contradict bytes that already have a copy outside the log nodes.
-    let consumer_lsn = find_consumer_lsn(&client, &spec, end_lsn, arguments.consumer_lsn).await?;
-    let stored_lsn = (find_stored_lsn(&client, &target.client.store, &spec, end_lsn).await)
-        .context("the object store may hold later bytes")?;
-    let copied_lsn = states
-        .iter()
-        .flat_map(|state| [state.progress.uploaded_lsn, state.progress.page_durable_lsn])
-        .fold(consumer_lsn.max(stored_lsn), Lsn::max);
-    if copied_lsn > end_lsn {
-        bail!(
-            "the best log ends at LSN {end_lsn}, but bytes up to LSN {copied_lsn} were uploaded or applied: copy what you need to a new timeline"
-        );
-    }
+    let Some(timeline) = arguments.timeline else {
+        return repair_empty_timelines(&arguments).await;
+    };
+    let client = Client::connect_to_timeline(&arguments.client, timeline).await?;
+    let spec = client.find_timeline(timeline).await?;
+    let log = find_stopped_log(&client, &spec).await?.with_context(|| {
+        format!("timeline {timeline} needs no repair: its best log covers every known commit")
+    })?;
+    let repairer = Repairer::open(client, &arguments.client.store).await?;
+    repairer
+        .check_copies(&spec, &log, arguments.consumer_lsn)
+        .await?;
+    let end_lsn = log.end_lsn;
     ensure!(
         arguments.end_lsn == Some(end_lsn),
-        "the best log ends at LSN {end_lsn}, and a higher LSN was called committed. If that was false, or you accept the loss, add --end-lsn {end_lsn}"
+        "the best log ends at LSN {end_lsn}, and later bytes may have been committed. If you accept their loss, add --end-lsn {end_lsn}"
     );
+    repairer.resume_timeline(&spec, end_lsn).await?;
+    let summary = json!({"timeline": timeline, "end_lsn": end_lsn});
+    arguments.output.print_value(&summary, |_| {
+        format!("timeline {timeline} resumes at LSN {end_lsn}")
+    })
+}
 
-    // During the first pass, an unverified replica can learn the LSN again from a later one.
-    for node in [spec.membership; 2].iter().flat_map(Membership::iter_nodes) {
-        let state = (reader.reset_witness(node, spec.id, end_lsn).await)
-            .with_context(|| format!("cannot repair the replica on log node {node}"))?;
-        ensure!(
-            state.witnessed_lsn <= end_lsn.max(state.progress.commit_lsn),
-            "log node {node} keeps witnessed_lsn {}: stop the timeline's writers, and repeat the repair",
-            state.witnessed_lsn
-        );
-    }
-    target
-        .output
-        .print_value(&json!({"timeline": spec.id, "end_lsn": end_lsn}), |_| {
-            format!("timeline {} resumes at LSN {end_lsn}", spec.id)
+async fn repair_empty_timelines(arguments: &Arguments) -> anyhow::Result<()> {
+    let catalog = read_catalog(&arguments.client).await?;
+    let client = Client::connect(&arguments.client).await?;
+    let repairer = &Repairer::open(client, &arguments.client.store).await?;
+    let repairs = stream::iter(catalog.iter_timelines()).map(async |spec| {
+        let result = repairer
+            .repair_empty_timeline(spec, arguments.accept_loss)
+            .await;
+        (!matches!(result, Ok(false))).then(|| BulkEntry {
+            timeline: spec.id,
+            is_resumed: arguments.accept_loss && result.is_ok(),
+            error: result.err().map(|error| format!("{error:#}")),
         })
+    });
+    let entries: Vec<_> = repairs
+        .buffered(MAX_PARALLEL_REPAIR_COUNT)
+        .filter_map(std::future::ready)
+        .collect()
+        .await;
+    arguments.output.print_value(&entries, |entries| {
+        let rows = entries.iter().map(|entry| {
+            let result = match &entry.error {
+                Some(error) => error,
+                None if entry.is_resumed => "resumed empty",
+                None => "can resume empty, with --accept-loss",
+            };
+            format!("{}\t{result}", entry.timeline)
+        });
+        format_table("TIMELINE\tRESULT", rows)
+    })?;
+    let remaining_count = entries.iter().filter(|entry| !entry.is_resumed).count();
+    ensure!(
+        remaining_count == 0,
+        "{remaining_count} of the listed timelines are not resumed"
+    );
+    Ok(())
+}
+
+/// Returns `None` if the timeline needs no repair.
+async fn find_stopped_log(
+    client: &Client,
+    spec: &TimelineSpec,
+) -> anyhow::Result<Option<StoppedLog>> {
+    let states = query_all_members(client, spec).await?;
+    let positions = states.iter().map(ReplicaState::get_position);
+    let end_lsn = positions.max().unwrap_or_default().end_lsn;
+    let is_stopped = states.iter().all(|state| state.is_empty_after_loss)
+        || states
+            .iter()
+            .any(|state| state.witnessed_lsn > end_lsn || state.alarm == Some(Alarm::LogLost));
+    let reported_lsn = states
+        .iter()
+        .flat_map(|state| [state.progress.uploaded_lsn, state.progress.page_durable_lsn])
+        .fold(spec.start_lsn, Lsn::max);
+    Ok(is_stopped.then_some(StoppedLog {
+        end_lsn,
+        reported_lsn,
+    }))
 }
 
 /// Fails unless every current member answers, because any other could hold the missing bytes.
@@ -110,78 +184,156 @@ async fn query_all_members(
     Ok(samples.into_iter().map(|sample| sample.state).collect())
 }
 
-/// Returns the end of the timeline's segments and checkpoint. The replicas that knew it may be the
-/// lost ones.
-async fn find_stored_lsn(
-    client: &Client,
-    settings: &StoreSettings,
-    spec: &TimelineSpec,
-    end_lsn: Lsn,
-) -> anyhow::Result<Lsn> {
-    let store = RemoteStore::open_existing(settings)?;
-    let position = client.get_catalog_client().get_catalog().get_position();
-    store.check_catalog_position(position).await?;
-    let mut lsns = Vec::from_iter(
-        store
-            .find_segments_end(spec.id, spec.segment_size, end_lsn)
-            .await?,
-    );
-    if let ConsumerSpec::Shard(shard) = spec.consumer {
-        let view = store.load_view(&ShardView::new(shard), 0).await?;
-        lsns.extend(view.find_position(spec.id).map(|position| position.lsn));
+impl Repairer {
+    async fn open(client: Client, settings: &StoreSettings) -> anyhow::Result<Self> {
+        let catalog = client.get_catalog_client().get_catalog();
+        let open_store = async {
+            let store = RemoteStore::open_existing(settings)?;
+            store.check_catalog_position(catalog.get_position()).await?;
+            anyhow::Ok(store)
+        };
+        // A server that has lost its role keeps its pages until it learns of that.
+        let servers = catalog
+            .iter_nodes()
+            .filter(|node| node.role == NodeRole::PageServer && node.state != NodeState::Removed);
+        let page_servers = servers.map(|server| {
+            let channel = client
+                .get_transport()
+                .create_lazy_channel(&server.address, Identity::PageServer(server.id))?;
+            anyhow::Ok((server.id, PagesClient::new(channel)))
+        });
+        Ok(Self {
+            page_servers: page_servers.collect::<Result<_, _>>()?,
+            store: open_store.await.context(STORE_CONTEXT)?,
+            checkpoints: Mutex::default(),
+            client,
+        })
     }
-    Ok(lsns.into_iter().fold(spec.start_lsn, Lsn::max))
+
+    /// Returns false if the timeline needs no repair. It changes nothing unless `accepts_loss`.
+    async fn repair_empty_timeline(
+        &self,
+        spec: &TimelineSpec,
+        accepts_loss: bool,
+    ) -> anyhow::Result<bool> {
+        let Some(log) = find_stopped_log(&self.client, spec).await? else {
+            return Ok(false);
+        };
+        ensure!(
+            log.end_lsn == spec.start_lsn,
+            "the best log ends at LSN {}: repair this timeline by its id",
+            log.end_lsn
+        );
+        self.check_copies(spec, &log, None).await?;
+        if accepts_loss {
+            self.resume_timeline(spec, log.end_lsn).await?;
+        }
+        Ok(true)
+    }
+
+    /// Fails if new appends would contradict bytes that have a copy outside the log nodes.
+    async fn check_copies(
+        &self,
+        spec: &TimelineSpec,
+        log: &StoppedLog,
+        stated_lsn: Option<Lsn>,
+    ) -> anyhow::Result<()> {
+        let end_lsn = log.end_lsn;
+        let consumer_lsn = self.find_consumer_lsn(spec, end_lsn, stated_lsn).await?;
+        let stored_lsn = self
+            .find_stored_lsn(spec, end_lsn)
+            .await
+            .context(STORE_CONTEXT)?;
+        let copied_lsn = consumer_lsn.max(stored_lsn).max(log.reported_lsn);
+        ensure!(
+            copied_lsn <= end_lsn,
+            "the best log ends at LSN {end_lsn}, but bytes up to LSN {copied_lsn} were uploaded or applied: copy what you need to a new timeline"
+        );
+        Ok(())
+    }
+
+    async fn resume_timeline(&self, spec: &TimelineSpec, end_lsn: Lsn) -> anyhow::Result<()> {
+        // During the first pass, an unverified replica can learn the LSN again from a later one.
+        for node in [spec.membership; 2].iter().flat_map(Membership::iter_nodes) {
+            let reset = self
+                .client
+                .get_reader()
+                .reset_witness(node, spec.id, end_lsn);
+            let state = reset
+                .await
+                .with_context(|| format!("cannot repair the replica on log node {node}"))?;
+            ensure!(
+                state.witnessed_lsn <= end_lsn.max(state.progress.commit_lsn),
+                "log node {node} keeps witnessed_lsn {}: stop the timeline's writers, and repeat the repair",
+                state.witnessed_lsn
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the end of the timeline's segments and checkpoint. The replicas that knew it may be the
+    /// lost ones.
+    async fn find_stored_lsn(&self, spec: &TimelineSpec, end_lsn: Lsn) -> anyhow::Result<Lsn> {
+        let search = self
+            .store
+            .find_segments_end(spec.id, spec.segment_size, end_lsn);
+        let mut lsns = Vec::from_iter(search.await?);
+        if let ConsumerSpec::Shard(shard) = spec.consumer {
+            let mut checkpoints = self.checkpoints.lock().await;
+            let view = match checkpoints.entry(shard) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    entry.insert(self.store.load_view(&ShardView::new(shard), 0).await?)
+                }
+            };
+            lsns.extend(view.find_position(spec.id).map(|position| position.lsn));
+        }
+        Ok(lsns.into_iter().fold(spec.start_lsn, Lsn::max))
+    }
+
+    /// Returns the highest position of the timeline's consumers. The replicas
+    /// know only what an external consumer has checkpointed, so the operator states the rest.
+    async fn find_consumer_lsn(
+        &self,
+        spec: &TimelineSpec,
+        end_lsn: Lsn,
+        stated_lsn: Option<Lsn>,
+    ) -> anyhow::Result<Lsn> {
+        match spec.consumer {
+            ConsumerSpec::NONE | ConsumerSpec::Shard(_) if stated_lsn.is_some() => {
+                bail!("timeline {} has no external consumer: omit --consumer-lsn", spec.id)
+            }
+            ConsumerSpec::NONE => Ok(spec.start_lsn),
+            ConsumerSpec::External(node) => stated_lsn.with_context(|| {
+                format!(
+                    "the best log ends at LSN {end_lsn}, and external consumer {node} may have received more: stop it, and state its position with --consumer-lsn"
+                )
+            }),
+            ConsumerSpec::Shard(_) => {
+                let queries = self.page_servers.iter().map(async |(server, pages)| {
+                    let query = query_page_server(pages.clone(), spec);
+                    let result = tokio::time::timeout(PAGE_SERVER_TIMEOUT, query).await;
+                    result.unwrap_or_else(|_| bail!("no answer within {PAGE_SERVER_TIMEOUT:?}")).with_context(|| {
+                        format!("page server {server} may have applied later bytes: start it, or stop and remove it")
+                    })
+                });
+                Ok(try_join_all(queries).await?.into_iter().fold(spec.start_lsn, Lsn::max))
+            }
+        }
+    }
 }
 
-/// Returns the highest position of the timeline's consumers. The replicas
-/// know only what an external consumer has checkpointed, so the operator states the rest.
-async fn find_consumer_lsn(
-    client: &Client,
-    spec: &TimelineSpec,
-    end_lsn: Lsn,
-    stated_lsn: Option<Lsn>,
-) -> anyhow::Result<Lsn> {
-    match spec.consumer {
-        ConsumerSpec::NONE | ConsumerSpec::Shard(_) if stated_lsn.is_some() => {
-            bail!("timeline {} has no external consumer: omit --consumer-lsn", spec.id)
-        }
-        ConsumerSpec::NONE => Ok(spec.start_lsn),
-        ConsumerSpec::External(node) => stated_lsn.with_context(|| {
-            format!(
-                "the best log ends at LSN {end_lsn}, and external consumer {node} may have received more: stop it, and state its position with --consumer-lsn"
-            )
-        }),
-        ConsumerSpec::Shard(_) => {
-            // A server that has lost its role keeps its pages until it learns of that.
-            let catalog = client.get_catalog_client().get_catalog();
-            let servers = (catalog.iter_nodes())
-                .filter(|node| node.role == NodeRole::PageServer && node.state != NodeState::Removed);
-            let queries = servers.map(async |server| {
-                let query = query_page_server(client, server, spec);
-                let result = tokio::time::timeout(PAGE_SERVER_TIMEOUT, query).await;
-                result.unwrap_or_else(|_| bail!("no answer within {PAGE_SERVER_TIMEOUT:?}")).with_context(|| {
-                    format!("page server {} may have applied later bytes: start it, or stop and remove it", server.id)
-                })
-            });
-            Ok(try_join_all(queries).await?.into_iter().fold(spec.start_lsn, Lsn::max))
-        }
-    }
-}
-
-/// Returns the highest position of `server`. It reads the last page, which is almost never written.
+/// Returns the highest position of a page server. It reads the last page, which is almost never written.
 async fn query_page_server(
-    client: &Client,
-    server: &NodeSpec,
+    mut pages: PagesClient<Channel>,
     spec: &TimelineSpec,
 ) -> anyhow::Result<Lsn> {
-    let connection =
-        (client.get_transport()).connect_channel(&server.address, Identity::PageServer(server.id));
     let request = GetPageRequest {
         timeline: spec.id.to_string(),
         page_number: u32::MAX,
         ..GetPageRequest::default()
     };
-    match PagesClient::new(connection.await?).get_page(request).await {
+    match pages.get_page(request).await {
         Ok(response) => {
             let page = response.into_inner();
             Ok(Lsn(page.lsn.max(page.discarded_lsn)))

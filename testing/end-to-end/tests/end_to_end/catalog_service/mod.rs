@@ -53,6 +53,9 @@ async fn send_change(
 async fn commands_need_only_node_addresses_and_show_a_tenant_only_its_timelines() {
     let fixture = Fixture::start(|settings| {
         (settings.use_tls, settings.log_node_count) = (true, 4);
+        settings
+            .log_node_arguments
+            .push("--trusted-tenants=7".to_owned());
     })
     .await;
     let (cluster, addresses) = (&fixture.cluster, fixture.cluster.get_log_node_addresses());

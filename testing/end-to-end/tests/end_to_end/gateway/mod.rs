@@ -3,6 +3,7 @@
 mod appends;
 mod commands;
 mod faults;
+mod faulty_tenant;
 mod subscriptions;
 mod timelines;
 

@@ -1,15 +1,14 @@
-//! The recovery of segments that their only holder has compared with no peer's.
+//! The recovery of segments whose only holder has stopped before their commit.
 
 use walbroker_catalog::ConsumerSpec;
-use walbroker_harness::faults::{LinkConditions, Network};
-use walbroker_remote_store::{DigestFile, ObjectReference, compute_segment_digest};
+use walbroker_remote_store::DigestFile;
 
 use super::recovery::{
     create_log, parse_missing_ranges, recover_twice, wait_for_commit, wait_for_progress,
 };
 use super::*;
 
-const CUT_NAME: NodeName = LOG_NODES[0];
+const HOLDER: NodeName = LOG_NODES[0];
 const ACCEPT_FLAG: &str = "--accept-uncompared-segments";
 const LOST_BYTES: u64 = 2 * SEGMENT_BYTES;
 
@@ -17,85 +16,51 @@ struct Fixture {
     cluster: TestCluster,
     log: Log,
     segment_paths: [PathBuf; 2],
-    _network: Network,
 }
 
 impl Fixture {
-    /// Stops a cluster whose store has lost two segments that `CUT_NAME` has received without a peer
-    /// or a store. With `has_broker`, that node has committed and withheld them.
-    async fn create(has_broker: bool) -> Self {
-        Self::create_with_later_writers(has_broker, 0).await
-    }
-
-    /// `writer_count` further writers append while `CUT_NAME` is stopped.
-    async fn create_with_later_writers(has_broker: bool, writer_count: usize) -> Self {
+    /// Stops a cluster whose store has lost two segments, which its other nodes have trimmed.
+    /// `writer_count` further writers have appended while [`HOLDER`] was stopped.
+    async fn create(writer_count: usize) -> Self {
         let mut cluster = TestCluster::create(|settings| {
             (settings.store, settings.page_server_count) = (None, 0)
         })
         .await;
         let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
-        let links = cluster.get_directory().join("links");
-        link_prefixes(&links, &store);
-        set_store(&mut cluster, &[CUT_NAME], &links);
-        let mut network = Network::start(&cluster.get_directory().join("network")).unwrap();
-        let (mut isolated, mut unreachable) = (Vec::new(), Vec::new());
-        for node in cluster.iter_nodes_mut() {
-            let endpoint = network.add_endpoint(&[node.address]).unwrap();
-            node.environment.extend(network.get_environment(endpoint));
-            if node.name == CUT_NAME {
-                isolated.push(endpoint);
-            } else if !has_broker || LOG_NODES.contains(&node.name) {
-                unreachable.push(endpoint);
-            }
-        }
         cluster.start_nodes().await.unwrap();
         let client = cluster.connect_client().await;
         let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
         let writer_client = cluster.connect_client().await;
         let writer = writer_client.open_writer(log.timeline).await.unwrap();
-        // The writer must stream to `CUT_NAME`, which can fetch nothing after the cut.
-        for _ in 0..20 {
-            log.content.push(7);
-            writer.append(vec![7]).await.unwrap();
-            wait_for_commit(&client, &log, &LOG_NODES).await;
+        log.content.push(7);
+        writer.append(vec![7]).await.unwrap();
+        wait_for_commit(&client, &log, &LOG_NODES).await;
+        for &name in &LOG_NODES[1..] {
+            cluster.get_node_mut(name).pause_process().unwrap();
         }
-        // A link to itself fails every request for a segment with ELOOP.
-        std::fs::remove_file(links.join("segments")).unwrap();
-        std::os::unix::fs::symlink("segments", links.join("segments")).unwrap();
-        let cut = LinkConditions {
-            is_cut: true,
-            ..LinkConditions::default()
-        };
-        network
-            .set_conditions(&isolated, &unreachable, cut)
-            .unwrap();
-        network
-            .set_conditions(&unreachable, &isolated, cut)
-            .unwrap();
         let data = Vec::from_iter((0..LOST_BYTES).map(|_| rand::random::<u8>()));
         log.content.extend(&data);
-        writer.append(data).await.unwrap();
-        wait_for_progress(&client, &log, &[CUT_NAME], |it| {
-            it.flush_lsn.0 >= LOST_BYTES
-        })
-        .await;
-        // Once the cut is detected, a writer would forward the peers' checksums.
+        let (result, ()) = tokio::join!(writer.append(data), async {
+            wait_for_progress(&client, &log, &[HOLDER], |progress| {
+                progress.flush_lsn.0 == log.content.len() as u64
+            })
+            .await;
+            cluster.get_node_mut(HOLDER).kill_process().unwrap();
+            for &name in &LOG_NODES[1..] {
+                cluster.get_node_mut(name).resume_process().unwrap();
+            }
+        });
+        result.unwrap();
         drop((writer, writer_client));
         wait_for_progress(&client, &log, &LOG_NODES[1..], |it| {
             it.start_lsn.0 == LOST_BYTES
         })
         .await;
-        wait_for_progress(&client, &log, &[CUT_NAME], |it| {
-            it.flush_lsn.0 >= LOST_BYTES && (it.commit_lsn.0 >= LOST_BYTES) == has_broker
-        })
-        .await;
-        if writer_count > 0 {
-            cluster.stop_node(CUT_NAME).await.unwrap();
-        }
         for _ in 0..writer_count {
             let writer = client.open_writer(log.timeline).await.unwrap();
-            log.content.push(7);
-            writer.append(vec![7]).await.unwrap();
+            let data = vec![7; SEGMENT_BYTES as usize];
+            log.content.extend(&data);
+            writer.append(data).await.unwrap();
             for node in LOG_NODES[1..].iter().filter_map(|name| name.get_node_id()) {
                 wait_until("the peer has pruned the first term", async || {
                     let state = (client.get_reader().get_replica_state(node, log.timeline)).await;
@@ -106,7 +71,6 @@ impl Fixture {
         }
         drop(client);
         cluster.stop_nodes().await.unwrap();
-        link_prefix(&links, &store, "segments");
         let segment_paths =
             [0, 1].map(|index| store.join(format_segment_key(log.timeline, SegmentIndex(index))));
         for path in &segment_paths {
@@ -116,24 +80,20 @@ impl Fixture {
             cluster,
             log,
             segment_paths,
-            _network: network,
         }
     }
 
-    /// Makes the peers' verified segments equal to `objects`.
-    fn replace_digests(&self, objects: &[ObjectReference]) {
+    /// Makes the peers forget the segments that they have verified.
+    fn remove_digests(&self) {
         for &name in &LOG_NODES[1..] {
             let directory = &self.cluster.get_node(name).data_directory;
             std::fs::remove_file(directory.join("segment-digests")).unwrap();
-            let file = DigestFile::open(directory);
-            for object in objects {
-                file.add_segment(object).unwrap();
-            }
+            DigestFile::open(directory);
         }
     }
 
     async fn accept_uncompared_segments(&self) {
-        let mut command = self.cluster.get_node(CUT_NAME).build_command();
+        let mut command = self.cluster.get_node(HOLDER).build_command();
         command.args(["--recover-store", ACCEPT_FLAG]);
         expect_success(command, b"").await;
     }
@@ -160,39 +120,20 @@ impl Fixture {
 }
 
 #[tokio::test]
-async fn recovery_uploads_uncompared_segments_whose_digests_a_peer_has_verified() {
-    for has_broker in [false, true] {
-        let fixture = Fixture::create(has_broker).await;
+async fn recovery_uploads_segments_that_a_peer_proves_committed_with_or_without_a_digest() {
+    for has_digests in [true, false] {
+        let fixture = Fixture::create(0).await;
+        if !has_digests {
+            fixture.remove_digests();
+        }
         recover_twice(&fixture.cluster, &LOG_NODES).await;
         fixture.assert_segments_are_restored();
     }
 }
 
 #[tokio::test]
-async fn recovery_lists_uncompared_segments_without_a_digest_until_they_are_accepted() {
-    let fixture = Fixture::create(false).await;
-    fixture.replace_digests(&[]);
-    assert!(fixture.expect_listed_segments().await.contains(ACCEPT_FLAG));
-    fixture.accept_uncompared_segments().await;
-    fixture.assert_segments_are_restored();
-}
-
-#[tokio::test]
-async fn recovery_never_uploads_withheld_segments_that_differ_from_the_verified_ones() {
-    let fixture = Fixture::create(true).await;
-    let data = vec![0; SEGMENT_BYTES as usize];
-    fixture.replace_digests(&[0, 1].map(|index| ObjectReference {
-        key: format_segment_key(fixture.log.timeline, SegmentIndex(index)),
-        digest: compute_segment_digest(SEGMENT_BYTES.try_into().unwrap(), &data),
-    }));
-    assert!(!fixture.expect_listed_segments().await.contains(ACCEPT_FLAG));
-    fixture.accept_uncompared_segments().await;
-    assert!(!fixture.segment_paths.iter().any(|path| path.exists()));
-}
-
-#[tokio::test]
 async fn recovery_uploads_segments_of_a_pruned_term_whose_digests_a_peer_has_verified() {
-    let fixture = Fixture::create_with_later_writers(false, 2).await;
+    let fixture = Fixture::create(2).await;
     let report = recover_twice(&fixture.cluster, &LOG_NODES).await.remove(0);
     fixture.assert_segments_are_restored();
     assert!(report.contains("no committed byte"), "{report}");
@@ -201,8 +142,8 @@ async fn recovery_uploads_segments_of_a_pruned_term_whose_digests_a_peer_has_ver
 /// A term between the pruned one and the peers' could have replaced those bytes.
 #[tokio::test]
 async fn recovery_never_uploads_segments_of_a_pruned_term_without_a_digest() {
-    let fixture = Fixture::create_with_later_writers(false, 2).await;
-    fixture.replace_digests(&[]);
+    let fixture = Fixture::create(2).await;
+    fixture.remove_digests();
     assert!(!fixture.expect_listed_segments().await.contains(ACCEPT_FLAG));
     fixture.accept_uncompared_segments().await;
     assert!(!fixture.segment_paths.iter().any(|path| path.exists()));
@@ -210,8 +151,8 @@ async fn recovery_never_uploads_segments_of_a_pruned_term_without_a_digest() {
 
 #[tokio::test]
 async fn known_issue_committed_segments_of_a_pruned_term_are_gone_without_a_digest() {
-    let fixture = Fixture::create_with_later_writers(false, 2).await;
-    fixture.replace_digests(&[]);
+    let fixture = Fixture::create(2).await;
+    fixture.remove_digests();
     recover_twice(&fixture.cluster, &LOG_NODES).await;
     assert!(
         !fixture.segment_paths.iter().any(|path| path.exists()),
@@ -221,15 +162,15 @@ async fn known_issue_committed_segments_of_a_pruned_term_are_gone_without_a_dige
 
 #[tokio::test]
 async fn recovery_names_the_remedy_for_a_corrupt_list_of_digests() {
-    let fixture = Fixture::create(false).await;
+    let fixture = Fixture::create(2).await;
     recover_store(&fixture.cluster, LOG_NODES[1]).await;
     let store = PathBuf::from(fixture.cluster.get_store_settings().store.unwrap());
     let path = store.join("probes/recovery/3-digests");
     std::fs::write(&path, "corrupt").unwrap();
-    let mut command = fixture.cluster.get_node(CUT_NAME).build_command();
+    let mut command = fixture.cluster.get_node(HOLDER).build_command();
     command.arg("--recover-store");
     crate::support::expect_failure(command, "Run --recover-store on node 3").await;
     std::fs::remove_file(path).unwrap();
-    recover_store(&fixture.cluster, CUT_NAME).await;
+    recover_store(&fixture.cluster, HOLDER).await;
     fixture.assert_segments_are_restored();
 }
