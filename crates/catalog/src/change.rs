@@ -9,7 +9,7 @@ use walbroker_core::{
 
 use super::{
     AdmissionChange, Batch, Catalog, CatalogError, CatalogScope, ConsumerSpec, FollowerChange,
-    NodeRegistration, NodeSpec, NodeState, ShardSpec, TimelineLink, TimelineSpec,
+    HoldChange, NodeRegistration, NodeSpec, NodeState, ShardSpec, TimelineLink, TimelineSpec,
 };
 
 /// The mean number of shards per page server: enough to spread a failed server's timelines over
@@ -61,6 +61,11 @@ pub enum Change {
     SetConsumer {
         timeline: TimelineId,
         node: Option<NodeId>,
+    },
+    /// Creates, advances or releases a hold.
+    ChangeHold {
+        timeline: TimelineId,
+        change: HoldChange,
     },
     /// Makes the timeline's quorums joint.
     BeginMove {
@@ -167,6 +172,7 @@ impl Catalog {
             Change::CreateTimeline(spec) => self.create_timeline(spec),
             Change::LinkTimeline { timeline, link } => self.link_timeline(timeline, link),
             Change::SetConsumer { timeline, node } => self.set_consumer(timeline, node),
+            Change::ChangeHold { timeline, change } => self.change_hold(timeline, change),
             Change::DeleteTimeline(timeline) => {
                 self.require_no_successor(timeline)?;
                 self.apply_change(Change::DeletePredecessor(timeline))

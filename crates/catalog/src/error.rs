@@ -6,6 +6,7 @@ use walbroker_core::{FormatLevel, Lsn, MembershipVersion, NodeId, ShardId, Timel
 
 use super::NodeState;
 use super::change::MAX_NAME_BYTES;
+use super::holds::{MAX_HOLD_COUNT, MAX_HOLD_NAME_BYTES};
 
 /// A change that would break an invariant of the catalog.
 #[derive(Clone, Debug, PartialEq, Error)]
@@ -54,6 +55,18 @@ pub enum CatalogError {
     DuplicateTimeline(TimelineId),
     #[error("timeline {0} was deleted, and its id cannot be used again")]
     DeletedTimeline(TimelineId),
+    #[error(
+        "invalid hold name {0:?}: expected an ASCII letter or digit, then those or '.', '_' and '-', and at most {MAX_HOLD_NAME_BYTES} in all"
+    )]
+    InvalidHoldName(String),
+    #[error("timeline {timeline} has no hold {name:?}, or it was released and created again")]
+    UnknownHold { timeline: TimelineId, name: String },
+    #[error("hold {name:?} already exists at the higher LSN {lsn}, and cannot move back")]
+    HoldExists { name: String, lsn: Lsn },
+    #[error("the hold's LSN {lsn} is below the start of the log, {start_lsn}")]
+    HoldBeforeStart { lsn: Lsn, start_lsn: Lsn },
+    #[error("timeline {0} already has {MAX_HOLD_COUNT} holds, which is the limit")]
+    TooManyHolds(TimelineId),
     #[error(
         "timeline {timeline} is the predecessor of timeline {successor}, and base backups from before that promotion need it; once they have expired, delete it with --discard-predecessor"
     )]

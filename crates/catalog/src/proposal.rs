@@ -77,7 +77,7 @@ impl Footprint {
             || !(batch.nodes.is_empty()
                 && batch.shards.is_empty()
                 && batch.followers.is_none()
-                && batch.tables == Default::default());
+                && !batch.tables.has_fleet_change());
     }
 
     fn overlaps_batch(&self, batch: &Batch) -> bool {

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId, TimelineId, define_message};
 
-use super::{Admission, Catalog, TimelineLink};
+use super::{Admission, Catalog, HoldSet, TimelineLink};
 
 /// The new value of each changed key, or `None` for a removed key.
 pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
@@ -55,6 +55,7 @@ define_tables! {
     node_versions: NodeId => CatalogVersion = 6,
     /// Likewise for a shard's owner.
     shard_versions: ShardId => CatalogVersion = 7,
+    holds: TimelineId => HoldSet = 8,
 }
 
 impl Catalog {
@@ -87,6 +88,7 @@ impl Tables {
     pub(super) fn remove_timeline(&mut self, timeline: TimelineId) {
         self.links.remove(&timeline);
         self.consumer_versions.remove(&timeline);
+        self.holds.remove(&timeline);
     }
 
     /// Copies the maps that any tenant may see.
@@ -97,7 +99,8 @@ impl Tables {
             lineage_gaps: OrdMap::new(),
             admissions: source.admissions.clone(),
             lost_disks: source.lost_disks.clone(),
-            consumer_versions: OrdMap::new(),
+            consumer_versions: std::mem::take(&mut self.consumer_versions),
+            holds: std::mem::take(&mut self.holds),
             node_versions: OrdMap::new(),
             shard_versions: OrdMap::new(),
         };
@@ -105,18 +108,48 @@ impl Tables {
 
     /// Copies the entries of one timeline.
     pub(super) fn copy_timeline(&mut self, source: &Self, timeline: TimelineId) {
-        let link = source.links.get(&timeline).copied();
-        apply_map_changes(&mut self.links, &vec![(timeline, link)]);
+        copy_entry(&mut self.links, &source.links, timeline);
+        let consumer_versions = &source.consumer_versions;
+        copy_entry(&mut self.consumer_versions, consumer_versions, timeline);
+        copy_entry(&mut self.holds, &source.holds, timeline);
     }
 
     /// Returns the timelines whose entries differ from `previous`.
     pub(super) fn list_changed_timelines(&self, previous: &Self) -> Vec<TimelineId> {
-        let changes = compute_map_changes(&previous.links, &self.links);
-        changes.into_iter().map(|(timeline, _)| timeline).collect()
+        [
+            list_changed_keys(&previous.links, &self.links),
+            list_changed_keys(&previous.consumer_versions, &self.consumer_versions),
+            list_changed_keys(&previous.holds, &self.holds),
+        ]
+        .concat()
     }
 }
 
-fn compute_map_changes<K: Ord + Clone, V: Clone + PartialEq>(
+impl TableChanges {
+    /// Returns whether a plan for the fleet may rest on a changed entry. None rests on a hold.
+    pub(super) fn has_fleet_change(&self) -> bool {
+        let holds = Vec::new();
+        Self {
+            holds,
+            ..self.clone()
+        } != Self::default()
+    }
+}
+
+fn copy_entry<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, source: &OrdMap<K, V>, key: K) {
+    let value = source.get(&key).cloned();
+    apply_map_changes(map, &vec![(key, value)]);
+}
+
+fn list_changed_keys<K: Ord + Clone, V: Clone + PartialEq>(
+    previous: &OrdMap<K, V>,
+    current: &OrdMap<K, V>,
+) -> Vec<K> {
+    let changes = compute_map_changes(previous, current);
+    changes.into_iter().map(|(key, _)| key).collect()
+}
+
+pub(super) fn compute_map_changes<K: Ord + Clone, V: Clone + PartialEq>(
     previous: &OrdMap<K, V>,
     current: &OrdMap<K, V>,
 ) -> MapChanges<K, V> {

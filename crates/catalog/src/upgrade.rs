@@ -28,6 +28,7 @@ impl Change {
             | Self::FinishMove { .. }
             | Self::AbortMove { .. }
             | Self::RaiseFormatLevel { .. } => FormatLevel::POSITIONAL,
+            Self::ChangeHold { .. } => FormatLevel::TAGGED,
         }
     }
 }

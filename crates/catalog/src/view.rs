@@ -198,3 +198,35 @@ fn estimate_changes(catalog: &Catalog, other: &Catalog) -> usize {
         .get_timeline_count()
         .abs_diff(other.get_timeline_count())
 }
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::NodeId;
+
+    use super::*;
+    use crate::testing::{build_catalog, create_timelines};
+    use crate::{Change, ConsumerSpec, TimelineRequest};
+
+    #[test]
+    fn view_shows_a_consumer_change_that_leaves_the_timeline_equal() {
+        let (mut catalog, timeline) = (build_catalog(3, 3, 1, 0), 1.into());
+        let request = TimelineRequest {
+            consumer: Some(ConsumerSpec::NONE),
+            ..TimelineRequest::new(timeline)
+        };
+        create_timelines(&mut catalog, &[request]).unwrap();
+        let mut view = CatalogView::new(&catalog, Some(request.tenant));
+        view.select_timeline(timeline);
+        let first_batch = view.take_batch(true).unwrap();
+        for node in [Some(NodeId(5000)), None] {
+            let change = Change::SetConsumer { timeline, node };
+            catalog.apply_changes([change]).unwrap();
+        }
+        view.advance_source(&catalog);
+        let mut visible = Catalog::new(catalog.get_cluster_id());
+        let batches = [first_batch, view.take_batch(false).unwrap()];
+        visible.apply_batches(&batches).unwrap();
+        let expected = Some(catalog.get_version());
+        assert_eq!(visible.get_consumer_version(timeline), expected);
+    }
+}

@@ -7,6 +7,7 @@ mod consumer;
 mod error;
 pub mod fleet;
 mod gateway;
+mod holds;
 mod missing_segments;
 mod pacer;
 mod page_handover;
@@ -31,7 +32,7 @@ pub use subscription::{Subscription, SubscriptionItem};
 pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, WriterOptions};
 
 // The types in the signatures above, so that a program depends on this crate alone.
-pub use walbroker_catalog::{Catalog, ConsumerSpec, TimelineRequest, TimelineSpec};
+pub use walbroker_catalog::{Catalog, ConsumerSpec, Hold, TimelineRequest, TimelineSpec};
 pub use walbroker_client_core::consumer::{ChangeReason, Chunk, ConsumerEvent, ConsumerSettings};
 pub use walbroker_client_core::writer::{WriterError, WriterEvent, WriterSettings};
 pub use walbroker_core::progress::{Incarnation, NodeLoad, NodeRole, Progress};

@@ -3,6 +3,7 @@
 mod access;
 mod calls;
 mod failures;
+mod holds;
 mod metrics;
 mod reads;
 mod reports;

@@ -16,6 +16,8 @@ pub(crate) struct Metrics {
     pub(crate) appended_bytes: Counter,
     pub(crate) compared_bytes: Counter,
     pub(crate) read_bytes: Counter,
+    pub(crate) subscriptions: Gauge,
+    pub(crate) subscribed_bytes: Counter,
     pub(crate) refused_calls: Counter,
     write_failures: Family<[(&'static str, &'static str); 1], Counter>,
 }
@@ -42,6 +44,8 @@ impl Metrics {
                 "Repeated bytes that were compared with the log",
             ),
             read_bytes: add_metric(registry, "read_bytes", "Bytes returned by Read"),
+            subscriptions: add_metric(registry, "subscriptions", "Open Subscribe calls"),
+            subscribed_bytes: add_metric(registry, "subscribed_bytes", "Bytes sent by Subscribe"),
             refused_calls: add_metric(
                 registry,
                 "refused_calls",

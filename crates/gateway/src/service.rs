@@ -11,13 +11,15 @@ use walbroker_proto::gateway::{Failure, MAX_MESSAGE_BYTES, Reason};
 use walbroker_proto::v1::gateway_server::{Gateway, GatewayServer};
 use walbroker_proto::v1::{
     AppendBatch, AppendRequest, AppendResponse, AppendResults, CreateTimelineRequest,
-    DescribeTimelineRequest, OpenTimelineRequest, OpenTimelineResponse, PingRequest, PingResponse,
-    ReadRequest, ReadResponse, SubscribeRequest, SubscribeResponse, TimelineDescription,
+    DescribeTimelineRequest, Hold, HoldRequest, OpenTimelineRequest, OpenTimelineResponse,
+    PingRequest, PingResponse, ReadRequest, ReadResponse, ReleaseHoldResponse, SubscribeRequest,
+    SubscribeResponse, TimelineDescription,
 };
 use walbroker_proto::{Routes, SessionRequests, Transport, create_stream_response};
 use walbroker_service::ServiceContext;
 
 use crate::access::{Access, Caller};
+use crate::holds::HoldRates;
 use crate::metrics::Metrics;
 use crate::sessions::start_session;
 use crate::writes::Writers;
@@ -37,6 +39,7 @@ pub(crate) struct Service {
     transport: Transport,
     call_memory: MemoryBudget,
     writers: Arc<Writers>,
+    pub(crate) hold_rates: Arc<HoldRates>,
     pub(crate) metrics: Metrics,
     pub(crate) shutdown: CancellationToken,
 }
@@ -52,6 +55,7 @@ pub(crate) fn create_routes(
         transport: context.transport.clone(),
         call_memory: MemoryBudget::new(CALL_MEMORY_BYTES),
         writers: Arc::new(writers),
+        hold_rates: Arc::new(HoldRates::new()),
         metrics,
         shutdown: context.shutdown.clone(),
     };
@@ -167,5 +171,27 @@ impl Gateway for Service {
         let caller = self.admit_call(&request, Access::Read)?;
         let responses = self.start_subscription(caller, request.into_inner());
         Ok(create_stream_response(responses.await?))
+    }
+
+    async fn create_hold(&self, request: Request<HoldRequest>) -> Result<Response<Hold>, Status> {
+        let caller = self.admit_call(&request, Access::Write)?;
+        let change = self.create_named_hold(&caller, request.into_inner());
+        Ok(Response::new(change.await?))
+    }
+
+    async fn advance_hold(&self, request: Request<HoldRequest>) -> Result<Response<Hold>, Status> {
+        let caller = self.admit_call(&request, Access::Write)?;
+        let change = self.advance_named_hold(&caller, request.into_inner());
+        Ok(Response::new(change.await?))
+    }
+
+    async fn release_hold(
+        &self,
+        request: Request<HoldRequest>,
+    ) -> Result<Response<ReleaseHoldResponse>, Status> {
+        let caller = self.admit_call(&request, Access::Write)?;
+        let change = self.release_named_hold(&caller, request.into_inner());
+        change.await?;
+        Ok(Response::new(ReleaseHoldResponse {}))
     }
 }

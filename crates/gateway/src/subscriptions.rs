@@ -1,11 +1,11 @@
 //! The `Subscribe` call. All calls for one timeline share the client library's feed.
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use walbroker_client::{Subscription, SubscriptionItem};
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_proto::Identity;
-use walbroker_proto::gateway::Failure;
+use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::v1::{SubscribeRequest, SubscribeResponse};
 
 use crate::access::Caller;
@@ -42,12 +42,16 @@ impl Service {
         };
         check_lsn("start_lsn", start_lsn, spec.start_lsn, Lsn(u64::MAX))?;
         let subscription = reader.subscribe(spec.id, start_lsn).await;
-        let call = SubscribeCall {
+        let subscription = subscription.map_err(convert_error)?;
+        self.metrics.subscriptions.inc();
+        let mut call = SubscribeCall {
             service: self.clone(),
             caller,
             timeline: spec.id,
-            subscription: subscription.map_err(convert_error)?,
+            subscription,
         };
+        // A client takes the first response for progress, and would repeat a failing call at once.
+        call.peek_item().now_or_never().transpose()?;
         let first_response = SubscribeResponse {
             lsn: start_lsn.0,
             ..SubscribeResponse::default()
@@ -56,12 +60,22 @@ impl Service {
             let Some(mut call) = call else {
                 return Ok(None);
             };
-            let response = call.build_next_response().await?;
+            let shutdown = call.service.shutdown.clone();
+            let response = shutdown.run_until_cancelled(call.build_next_response());
+            let response = response.await.ok_or_else(|| {
+                Failure::new(Reason::Unavailable, "the gateway is shutting down")
+            })??;
             let call = (!response.is_sealed).then_some(call);
             Ok(Some((response, call)))
         });
         let responses = stream::iter([Ok(first_response)]).chain(later_responses);
         Ok(responses.boxed())
+    }
+}
+
+impl Drop for SubscribeCall {
+    fn drop(&mut self) {
+        self.service.metrics.subscriptions.dec();
     }
 }
 
@@ -93,6 +107,8 @@ impl SubscribeCall {
                 .authorize_timeline(&lookup.await.map_err(convert_error)?)?;
         }
         self.subscription.skip_bytes(data.len());
+        let metrics = &self.service.metrics;
+        metrics.subscribed_bytes.inc_by(data.len() as u64);
         let commit_lsn = self.subscription.get_commit_lsn();
         Ok(SubscribeResponse {
             lsn: lsn.0,

@@ -29,10 +29,13 @@ impl Service {
         spec: &TimelineSpec,
     ) -> Result<TimelineDescription, Failure> {
         let search = self.client.get_reader().get_commit_lsn(spec.id);
-        Ok(build_description(
-            spec,
-            search.await.map_err(convert_error)?,
-        ))
+        let description = build_description(spec, search.await.map_err(convert_error)?);
+        let catalog = self.client.get_catalog_client().get_catalog();
+        let holds = catalog.list_holds(spec.id).into_iter().map(Into::into);
+        Ok(TimelineDescription {
+            holds: holds.collect(),
+            ..description
+        })
     }
 
     pub(crate) async fn create_or_find_timeline(
@@ -110,5 +113,6 @@ fn build_description(spec: &TimelineSpec, commit_lsn: Lsn) -> TimelineDescriptio
         },
         commit_lsn: commit_lsn.0,
         is_postgres: spec.is_postgres(),
+        holds: Vec::new(),
     }
 }

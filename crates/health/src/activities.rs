@@ -163,6 +163,11 @@ impl<'a> Activities<'a> {
         } else if trim_lsn < complete_lsn {
             let segment = spec.segment_size.get_index(uploaded_lsn);
             format!("waiting for the upload of segment {segment}")
+        } else if let Some((_, progress)) = lagging_node
+            && let Some(held_lsn) = self.0.held_lsn
+            && spec.segment_size.round_down(held_lsn) <= progress.start_lsn
+        {
+            format!("waiting for a hold at LSN {held_lsn}, while the disks have space")
         } else if let Some((node, progress)) = lagging_node {
             let known_trim_lsn = compute_trim_lsn(
                 spec.segment_size,

@@ -58,6 +58,8 @@ pub struct TimelineObservation {
     pub replicas: BTreeMap<NodeId, ReplicaObservation>,
     /// `None` if the consumer has not answered.
     pub applied_lsn: Option<Lsn>,
+    /// The LSN of the lowest hold. A broker does not know it.
+    pub held_lsn: Option<Lsn>,
     /// Whether a broker knows, even without `spec`, that no consumer will answer.
     pub has_no_consumer: bool,
     /// The findings on the timeline's page server.

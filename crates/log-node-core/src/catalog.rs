@@ -64,6 +64,7 @@ impl LogNode {
         if catalog.get_version() >= self.context.catalog_version {
             self.outdated.has_recovery =
                 catalog.get_recovery_version() > self.context.catalog_version;
+            self.apply_holds(catalog, previous.as_ref());
             self.reset_returned_consumers(catalog, previous.as_ref());
             self.context.catalog_version = catalog.get_version();
             self.catalog_batch_id = catalog.get_batch_id();

@@ -22,6 +22,7 @@ use super::disk_queue::{BatchNumber, DiskQueue, Output};
 use super::exclusion::ExclusionState;
 use super::fetches::FetchQueue;
 use super::health::{OffloadHealth, PeerProcess, StoreHealth};
+use super::holds::Holds;
 use super::metadata::TailExtent;
 use super::observations::Observations;
 use super::read_queue::ReadQueue;
@@ -69,6 +70,7 @@ pub(super) struct Context {
     pub(super) comparisons: TransferQueue<(TimelineId, SegmentIndex), TimelineId, ActiveComparison>,
     pub(super) detachments: TransferQueue<TimelineId, TimelineId, ActiveDetachment>,
     pub(super) cache: RecordCache,
+    pub(super) holds: Holds,
     pub(super) gap_bytes: TenantUsage,
     pub(super) replica_count: u64,
     /// Exact at all times: consumers balance by it, and a count from the last sweep makes them all
@@ -123,6 +125,7 @@ impl Context {
             comparisons: TransferQueue::new(MAX_COMPARISON_COUNT, 0),
             detachments: TransferQueue::new(MAX_DETACHMENT_COUNT, MAX_DETACHMENT_BYTES),
             cache: RecordCache::default(),
+            holds: Holds::default(),
             gap_bytes: TenantUsage::default(),
             replica_count: 0,
             stream_count: 0,

@@ -13,6 +13,7 @@ mod dispatch;
 mod exclusion;
 mod fetches;
 mod health;
+mod holds;
 mod inspection;
 mod log;
 mod log_versions;

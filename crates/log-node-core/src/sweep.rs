@@ -52,6 +52,7 @@ impl LogNode {
             {
                 self.update_replica(timeline, Replica::run_scheduled_save);
             }
+            self.trim_held_segments();
             self.maintain_tails();
             self.context.maintain_exclusions();
             self.send_heartbeats();

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use tonic::{Code, Status};
+use walbroker_catalog::Hold;
 use walbroker_core::{Lsn, Term};
 
 use crate::v1::AppendFailure;
@@ -88,6 +89,20 @@ impl Reason {
             | Code::DeadlineExceeded => Self::Unavailable,
             _ => Self::Refused,
         })
+    }
+}
+
+impl From<Hold> for crate::v1::Hold {
+    fn from(Hold { name, id, lsn }: Hold) -> Self {
+        let lsn = lsn.0;
+        Self { name, id, lsn }
+    }
+}
+
+impl From<crate::v1::Hold> for Hold {
+    fn from(crate::v1::Hold { name, id, lsn }: crate::v1::Hold) -> Self {
+        let lsn = Lsn(lsn);
+        Self { name, id, lsn }
     }
 }
 

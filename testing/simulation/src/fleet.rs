@@ -224,6 +224,11 @@ impl Simulation {
             .expect("the timeline exists")
     }
 
+    /// Returns the catalog as the store has it.
+    pub fn get_catalog(&self) -> &walbroker_catalog::Catalog {
+        &self.world.catalog
+    }
+
     /// Returns the catalog's generation of a log node, which shows whether it is excluded.
     pub fn get_quorum_generation(&self, node: NodeId) -> Generation {
         self.world.catalog.get_quorum_generation(node)

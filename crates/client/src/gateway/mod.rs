@@ -2,6 +2,7 @@
 
 mod buffer;
 mod connections;
+mod holds;
 mod writer;
 
 use std::sync::Arc;

@@ -106,6 +106,7 @@ impl Replica {
             is_save_scheduled: false,
             overdue: Witness::default(),
             needs_review: true,
+            is_trim_held: false,
             acceptor,
             elected_session: None,
             writer_session: None,

@@ -74,6 +74,8 @@ pub(super) struct Replica {
     overdue: Witness,
     /// Something outside the replica has changed that may make a takeover due.
     needs_review: bool,
+    /// Whether a hold has limited the last trim. Its change causes another.
+    is_trim_held: bool,
 
     /// The last session on which the current term's winner has announced it. No other may append.
     elected_session: Option<SessionId>,
@@ -150,7 +152,7 @@ impl Replica {
             && self.witnessed.lsn <= commit_lsn
             && self.witnessed.term <= self.acceptor.history.get_term()
             && self.spec.segment_size.round_down(commit_lsn) <= self.uploader.get_uploaded_lsn()
-            && self.get_trimmable_lsn() <= self.log.get_start_lsn()
+            && (self.is_trim_held || self.get_trimmable_lsn() <= self.log.get_start_lsn())
             && !self.streams.is_behind(commit_lsn)
     }
 

@@ -8,6 +8,7 @@ use walbroker_core::rules::compute_trim_lsn;
 use super::Replica;
 use crate::Event;
 use crate::context::Context;
+use crate::holds::compute_kept_lsn;
 use crate::metadata::TailExtent;
 use crate::tail_table::TailState;
 
@@ -95,10 +96,21 @@ impl Replica {
 
     pub(crate) fn trim_log(&mut self, context: &mut Context) {
         self.queue_comparison(context);
-        let lsn = self.get_trimmable_lsn();
+        let trimmable_lsn = self.get_trimmable_lsn();
+        let (usage, retention_bytes) = (
+            context.disk_usage,
+            context.settings.timeline_retention_bytes,
+        );
+        let (size, end_lsn) = (self.spec.segment_size, self.acceptor.end_lsn);
+        let lsn = context
+            .holds
+            .limit_trim_lsn(self.spec.id, trimmable_lsn, |held_lsn| {
+                compute_kept_lsn(size, held_lsn, end_lsn, usage, retention_bytes)
+            });
         if self.may_trim(context, lsn) {
             self.trim_prefix(context, lsn);
         }
+        self.is_trim_held = lsn < trimmable_lsn && lsn <= self.log.get_start_lsn();
     }
 
     /// Returns the end of the checkpointed prefix of a matched segment, if the disk still holds it.

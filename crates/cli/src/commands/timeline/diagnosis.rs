@@ -68,6 +68,7 @@ pub(super) async fn inspect_timeline(
     let mut observation = TimelineObservation {
         spec: Some(*spec),
         applied_lsn,
+        held_lsn: catalog.get_held_lsn(spec.id),
         ..TimelineObservation::default()
     };
     let mut replicas = Vec::new();

@@ -3,6 +3,7 @@
 mod catalog;
 mod data;
 mod diagnosis;
+mod holds;
 mod repair;
 mod status;
 mod top;
@@ -31,6 +32,9 @@ pub(crate) enum Command {
     Watch(watch::Arguments),
     /// Move timelines to another external consumer, or to none; this fences the current one
     SetConsumer(catalog::SetConsumerArguments),
+    /// Create, advance or release a named hold, which keeps the log from an LSN on
+    #[command(subcommand)]
+    Hold(holds::Command),
     /// Delete timelines and all their data, irreversibly
     Delete(catalog::DeleteArguments),
     /// List the timelines that retain or lag the most
@@ -59,6 +63,7 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => status::print_status(arguments).await,
         Command::Watch(arguments) => watch::watch_timelines(arguments).await,
         Command::SetConsumer(arguments) => catalog::set_consumer(arguments).await,
+        Command::Hold(command) => holds::run_command(command).await,
         Command::Delete(arguments) => catalog::delete_timelines(arguments).await,
         Command::Repair(arguments) => repair::repair_timeline(arguments).await,
         Command::Top(arguments) => top::print_ranking(arguments).await,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::Serialize;
-use walbroker_catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_catalog::{ConsumerSpec, Hold, TimelineSpec};
 use walbroker_client::Client;
 use walbroker_core::progress::LeasePromise;
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term};
@@ -43,6 +43,7 @@ struct TimelineStatus {
     stream_source: Option<NodeId>,
     consumer_node: Option<NodeId>,
     applied_lsn: Option<Lsn>,
+    holds: Vec<Hold>,
     /// Whether a replica did not answer.
     is_incomplete: bool,
     replicas: Vec<ReplicaStatus>,
@@ -65,6 +66,7 @@ pub(super) async fn print_status(arguments: Arguments) -> anyhow::Result<()> {
         applied_lsn,
         health,
     } = inspect_timeline(&client, &spec, &BrokerAddresses { brokers }, node_timeout).await;
+    let catalog = client.get_catalog_client().get_catalog();
     let status = TimelineStatus {
         spec,
         health: health.diagnosis.state,
@@ -74,11 +76,9 @@ pub(super) async fn print_status(arguments: Arguments) -> anyhow::Result<()> {
         upload_lease: health.upload_lease,
         stream_epoch: health.stream_epoch,
         stream_source: health.stream_source,
-        consumer_node: client
-            .get_catalog_client()
-            .get_catalog()
-            .get_consumer_node(spec.consumer),
+        consumer_node: catalog.get_consumer_node(spec.consumer),
         applied_lsn,
+        holds: catalog.list_holds(spec.id),
         is_incomplete: replicas.iter().any(|replica| replica.state.is_none()),
         replicas,
         replica_health: health.replicas,
@@ -119,6 +119,9 @@ fn format_status(status: &TimelineStatus) -> String {
         .map(|(name, _)| name.replace('_', " ").to_uppercase())
         .join("\t");
     let rows = (status.replicas.iter().zip(&status.replica_health)).map(format_replica);
+    let format_hold =
+        |hold: &Hold| format!("\nhold:             {} at LSN {}", hold.name, hold.lsn);
+    let holds = status.holds.iter().map(format_hold);
     let mut lines = vec![
         format!("timeline:         {id}, tenant {tenant}, {segment_size} segments"),
         format!("health:           {}", status.health),
@@ -129,7 +132,7 @@ fn format_status(status: &TimelineStatus) -> String {
         format!("trim point:       LSN {}", format_optional(status.trim_lsn)),
         format!("upload lease:     {}", format_optional(upload_lease)),
         format!("streaming lease:  {}", format_optional(stream_lease)),
-        format!("consumer:         {consumer}\n"),
+        format!("consumer:         {consumer}{}\n", String::from_iter(holds)),
         format_table(&format!("REPLICA\tTERM\t{position_headers}\tSTATE"), rows),
         format!("\ncommits:    {}", status.blockers.commits),
         format!("trimming:   {}", status.blockers.trimming),

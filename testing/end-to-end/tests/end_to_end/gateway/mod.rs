@@ -4,6 +4,7 @@ mod appends;
 mod commands;
 mod faults;
 mod faulty_tenant;
+mod holds;
 mod subscriptions;
 mod timelines;
 

@@ -1,0 +1,66 @@
+//! Creates, advances and releases holds through a gateway.
+
+use tonic::{Response, Status};
+use walbroker_catalog::Hold;
+use walbroker_core::{Lsn, TimelineId};
+use walbroker_proto::v1::HoldRequest;
+
+use super::GatewayClient;
+use super::connections::Stub;
+use crate::ClientError;
+
+impl GatewayClient {
+    /// See [`crate::Client::create_hold`].
+    pub async fn create_hold(
+        &self,
+        timeline: TimelineId,
+        name: &str,
+        lsn: Lsn,
+    ) -> Result<Hold, ClientError> {
+        let name = name.to_owned();
+        let hold = Hold { name, id: 0, lsn };
+        let start_call = |mut stub: Stub, request| async move { stub.create_hold(request).await };
+        Ok(self.change_hold(timeline, hold, start_call).await?.into())
+    }
+
+    /// See [`crate::Client::advance_hold`].
+    pub async fn advance_hold(
+        &self,
+        timeline: TimelineId,
+        hold: &Hold,
+        lsn: Lsn,
+    ) -> Result<Hold, ClientError> {
+        let hold = Hold {
+            lsn,
+            ..hold.clone()
+        };
+        let start_call = |mut stub: Stub, request| async move { stub.advance_hold(request).await };
+        Ok(self.change_hold(timeline, hold, start_call).await?.into())
+    }
+
+    /// See [`crate::Client::release_hold`].
+    pub async fn release_hold(&self, timeline: TimelineId, hold: &Hold) -> Result<(), ClientError> {
+        let start_call = |mut stub: Stub, request| async move { stub.release_hold(request).await };
+        self.change_hold(timeline, hold.clone(), start_call).await?;
+        Ok(())
+    }
+
+    async fn change_hold<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        timeline: TimelineId,
+        hold: Hold,
+        start_call: impl Fn(Stub, HoldRequest) -> F,
+    ) -> Result<T, ClientError> {
+        let request = HoldRequest {
+            timeline: timeline.to_string(),
+            hold: Some(hold.into()),
+        };
+        let call = self
+            .connections
+            .repeat_call(self.timeout, |stub| start_call(stub, request.clone()));
+        let result = call.await;
+        let (_, response) =
+            result.map_err(|failure| ClientError::from_failure(timeline, failure))?;
+        Ok(response)
+    }
+}
