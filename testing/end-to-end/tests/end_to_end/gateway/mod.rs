@@ -5,6 +5,7 @@ mod commands;
 mod faults;
 mod faulty_tenant;
 mod holds;
+mod language_clients;
 mod subscriptions;
 mod timelines;
 

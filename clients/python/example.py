@@ -1,0 +1,24 @@
+"""Appends standard input to a timeline, and prints what a subscription receives.
+
+Usage: example.py HOST:PORT[,HOST:PORT...] TIMELINE [TLS_DIRECTORY]
+"""
+
+import sys
+from threading import Thread
+
+from walbroker import Client, Writer
+
+
+def append_lines(writer: Writer) -> None:
+    for line in sys.stdin:
+        writer.append(line.encode())
+
+
+gateways, timeline, *tls_directory = sys.argv[1:]
+with Client(gateways.split(","), next(iter(tls_directory), None)) as client:
+    writer = client.open_writer(timeline)
+    chunks = client.subscribe(timeline, writer.end_lsn)
+    Thread(target=append_lines, args=[writer], daemon=True).start()
+    for chunk in chunks:
+        sys.stdout.buffer.write(chunk.data)
+        sys.stdout.flush()

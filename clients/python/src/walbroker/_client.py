@@ -1,0 +1,149 @@
+"""The calls of `gateway.proto`."""
+
+import secrets
+from collections.abc import Iterator, Sequence
+from os import PathLike
+from pathlib import Path
+from typing import NamedTuple, Self
+
+from walbroker._errors import FencedError
+from walbroker._gateways import Gateways
+from walbroker.v1 import gateway_pb2 as messages
+
+_MAX_REQUEST_BYTES = 1 << 20
+
+
+class Chunk(NamedTuple):
+    """Committed bytes. Their boundaries are unrelated to those of the appends."""
+
+    lsn: int
+    data: bytes
+
+    @property
+    def end_lsn(self) -> int:
+        return self.lsn + len(self.data)
+
+
+class Writer:
+    """The one writer of a timeline, from `Client.open_writer`. Use it from one thread at a time."""
+
+    def __init__(self, gateways: Gateways, timeline: str, term: int, end_lsn: int) -> None:
+        self._gateways = gateways
+        self.timeline = timeline
+        self.term = term
+        self.end_lsn = end_lsn
+
+    def append(self, data: bytes) -> int:
+        """Commits `data` at `end_lsn`, and returns the new `end_lsn`.
+
+        After an error the log may have any prefix of `data`. If the error is transient, call it
+        again with the same `data`, which duplicates nothing.
+        """
+        for offset in range(0, len(data), _MAX_REQUEST_BYTES):
+            request = messages.AppendRequest(
+                timeline=self.timeline,
+                term=self.term,
+                lsn=self.end_lsn + offset,
+                data=data[offset : offset + _MAX_REQUEST_BYTES],
+            )
+            self._gateways.call_unary("Append", request, messages.AppendResponse)
+        self.end_lsn += len(data)
+        return self.end_lsn
+
+
+class Client:
+    """A connection to the first of several gateways that works. Threads may share it.
+
+    `gateways` are addresses such as "host:7500". `tls_directory` has `ca.pem`, `cert.pem` and
+    `key.pem`. A call raises `GatewayError` once it has been repeated for `timeout` seconds.
+    """
+
+    def __init__(
+        self,
+        gateways: Sequence[str],
+        tls_directory: str | PathLike[str] | None = None,
+        timeout: float = 30.0,
+    ) -> None:
+        if isinstance(gateways, str) or not gateways:
+            raise ValueError(f"gateways must be a list of one or more addresses: {gateways!r}")
+        directory = None if tls_directory is None else Path(tls_directory)
+        self._gateways = Gateways(list(gateways), directory, timeout)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections, which fails the calls in progress."""
+        self._gateways.close()
+
+    def create_timeline(
+        self, timeline: str | None = None, *, tenant: int = 0, segment_size: int = 0
+    ) -> messages.TimelineDescription:
+        """Creates a timeline without a consumer, by default with a random id."""
+        request = messages.CreateTimelineRequest(
+            timeline=secrets.token_hex(16) if timeline is None else timeline,
+            tenant=tenant,
+            segment_size=segment_size,
+        )
+        return self._gateways.call_unary("CreateTimeline", request, messages.TimelineDescription)
+
+    def describe_timeline(self, timeline: str) -> messages.TimelineDescription:
+        """Returns the timeline's parameters, its `commit_lsn` and its holds."""
+        request = messages.DescribeTimelineRequest(timeline=timeline)
+        return self._gateways.call_unary("DescribeTimeline", request, messages.TimelineDescription)
+
+    def open_writer(self, timeline: str) -> Writer:
+        """Becomes the timeline's writer, which fences every earlier one. Call it once."""
+        # Each attempt names the term that it replaces, so a delayed one cannot fence this writer.
+        request = messages.OpenTimelineRequest(timeline=timeline, previous_term=0)
+        while True:
+            try:
+                opening = self._gateways.call_unary(
+                    "OpenTimeline", request, messages.OpenTimelineResponse
+                )
+                return Writer(self._gateways, timeline, opening.term, opening.end_lsn)
+            except FencedError as error:
+                if error.term is None or error.term <= request.previous_term:
+                    raise
+                request.previous_term = error.term
+
+    def read(
+        self, timeline: str, start_lsn: int | None = None, end_lsn: int | None = None
+    ) -> Iterator[Chunk]:
+        """Yields a range of the committed log, by default all of it."""
+        request = messages.ReadRequest(timeline=timeline, start_lsn=start_lsn, end_lsn=end_lsn)
+        for response in self._gateways.call_stream("Read", request, messages.ReadResponse):
+            request.start_lsn = response.lsn + len(response.data)
+            yield Chunk(response.lsn, response.data)
+
+    def subscribe(self, timeline: str, start_lsn: int | None = None) -> Iterator[Chunk]:
+        """Yields the log from `start_lsn` on as it commits, until the timeline is sealed.
+
+        The default is the end of the log when the iteration starts. It waits through an outage of
+        the log nodes for as long as a gateway answers.
+        """
+        request = messages.SubscribeRequest(timeline=timeline, start_lsn=start_lsn)
+        response_type = messages.SubscribeResponse
+        for response in self._gateways.call_stream("Subscribe", request, response_type):
+            request.start_lsn = response.lsn + len(response.data)
+            if response.data:
+                yield Chunk(response.lsn, response.data)
+
+    def create_hold(self, timeline: str, name: str, lsn: int) -> messages.Hold:
+        """Keeps the log from `lsn` on. Returns the hold `name` if that exists at or below `lsn`."""
+        request = messages.HoldRequest(timeline=timeline, hold=messages.Hold(name=name, lsn=lsn))
+        return self._gateways.call_unary("CreateHold", request, messages.Hold)
+
+    def advance_hold(self, timeline: str, hold: messages.Hold, lsn: int) -> messages.Hold:
+        """Gives up the log below `lsn`. A hold never moves back."""
+        advanced = messages.Hold(name=hold.name, id=hold.id, lsn=lsn)
+        request = messages.HoldRequest(timeline=timeline, hold=advanced)
+        return self._gateways.call_unary("AdvanceHold", request, messages.Hold)
+
+    def release_hold(self, timeline: str, hold: messages.Hold) -> None:
+        """Ends `hold`, unless it has ended."""
+        request = messages.HoldRequest(timeline=timeline, hold=hold)
+        self._gateways.call_unary("ReleaseHold", request, messages.ReleaseHoldResponse)

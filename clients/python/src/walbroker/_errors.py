@@ -1,0 +1,49 @@
+"""The failures of `gateway.proto`."""
+
+import grpc
+
+# The reason of a status that gRPC or the listener has produced.
+_REASONS = {
+    grpc.StatusCode.CANCELLED: "unavailable",
+    grpc.StatusCode.DEADLINE_EXCEEDED: "unavailable",
+    grpc.StatusCode.INTERNAL: "unavailable",
+    grpc.StatusCode.UNAVAILABLE: "unavailable",
+    grpc.StatusCode.UNKNOWN: "unavailable",
+    grpc.StatusCode.RESOURCE_EXHAUSTED: "overloaded",
+    grpc.StatusCode.PERMISSION_DENIED: "permission_denied",
+    grpc.StatusCode.UNAUTHENTICATED: "permission_denied",
+}
+
+
+class GatewayError(Exception):
+    """A failed call. `reason` is one of those in `gateway.proto`, and some add `term` or `lsn`."""
+
+    def __init__(
+        self, reason: str, message: str, term: int | None = None, lsn: int | None = None
+    ) -> None:
+        super().__init__(f"{reason}: {message}")
+        self.reason = reason
+        self.term = term
+        self.lsn = lsn
+
+    @property
+    def is_transient(self) -> bool:
+        """Whether the same call may succeed later."""
+        return self.reason in ("unavailable", "overloaded")
+
+
+class FencedError(GatewayError):
+    """Another writer has opened the timeline, at `term`."""
+
+
+def convert_error(error: grpc.RpcError, address: str) -> GatewayError:
+    metadata = {entry.key: str(entry.value) for entry in error.trailing_metadata() or ()}
+    reason = metadata.get("walbroker-reason") or _REASONS.get(error.code(), "refused")
+    term, lsn = (metadata.get(key) for key in ("walbroker-term", "walbroker-lsn"))
+    error_type = FencedError if reason == "fenced" else GatewayError
+    return error_type(
+        reason,
+        f"{error.details()} (gateway {address})",
+        None if term is None else int(term),
+        None if lsn is None else int(lsn),
+    )

@@ -1,0 +1,97 @@
+"""Runs against the cluster of `language_clients::python_package_passes_its_tests`."""
+
+import os
+import socket
+from pathlib import Path
+
+import pytest
+
+from walbroker import Client, FencedError, GatewayError
+
+GATEWAYS = os.environ["WALBROKER_TEST_GATEWAYS"].split(",")
+TLS_DIRECTORY = Path(os.environ["WALBROKER_TEST_TLS_DIRECTORY"])
+
+
+@pytest.fixture
+def client():
+    with Client(GATEWAYS, TLS_DIRECTORY) as client:
+        yield client
+
+
+@pytest.fixture
+def timeline(client):
+    return client.create_timeline().timeline
+
+
+@pytest.fixture
+def refusing_address():
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def read_bytes(client, timeline, *lsns):
+    return b"".join(chunk.data for chunk in client.read(timeline, *lsns))
+
+
+def test_append_above_the_message_limit_is_readable(client, timeline):
+    data = os.urandom(9_000_001)
+    assert client.open_writer(timeline).append(data) == len(data)
+    assert client.describe_timeline(timeline).commit_lsn == len(data)
+    assert read_bytes(client, timeline) == data
+    assert read_bytes(client, timeline, 5, 9) == data[5:9]
+
+
+def test_subscription_starts_at_its_lsn(client, timeline):
+    client.open_writer(timeline).append(b"record")
+    chunk = next(client.subscribe(timeline, 2))
+    assert (chunk, chunk.end_lsn) == ((2, b"cord"), 6)
+
+
+def test_later_writer_fences_the_earlier_one(client, timeline):
+    first = client.open_writer(timeline)
+    first.append(b"first")
+    with Client(GATEWAYS[::-1], TLS_DIRECTORY) as other_client:
+        second = other_client.open_writer(timeline)
+        with pytest.raises(FencedError):
+            first.append(b"lost")
+        second.append(b"second")
+    assert read_bytes(client, timeline) == b"firstsecond"
+
+
+def test_hold_is_created_advanced_and_released(client, timeline):
+    hold = client.create_hold(timeline, "backup", 10)
+    assert client.create_hold(timeline, "backup", 10) == hold
+    advanced = client.advance_hold(timeline, hold, 20)
+    assert advanced.lsn == 20
+    assert list(client.describe_timeline(timeline).holds) == [advanced]
+    client.release_hold(timeline, hold)
+    assert not client.describe_timeline(timeline).holds
+
+
+def test_error_has_its_reason_and_lsn(client, timeline):
+    with pytest.raises(GatewayError) as error:
+        read_bytes(client, timeline, 0, 1)
+    assert (error.value.reason, error.value.lsn) == ("after_end", 0)
+    with pytest.raises(GatewayError) as error:
+        next(client.subscribe("f" * 32))
+    assert error.value.reason == "unknown_timeline"
+
+
+def test_client_skips_an_unreachable_gateway(timeline, refusing_address):
+    with Client([refusing_address, *GATEWAYS], TLS_DIRECTORY) as client:
+        assert client.describe_timeline(timeline).timeline == timeline
+
+
+def test_calls_fail_after_the_timeout_without_a_gateway(timeline, refusing_address):
+    with Client([refusing_address], timeout=0.3) as client:
+        for call in (client.open_writer, lambda timeline: next(client.subscribe(timeline))):
+            with pytest.raises(GatewayError, match=refusing_address) as error:
+                call(timeline)
+            assert error.value.is_transient
+
+
+@pytest.mark.parametrize("gateways", ["127.0.0.1:1", []])
+def test_gateways_must_be_a_list(gateways):
+    with pytest.raises(ValueError, match="gateways"):
+        Client(gateways)

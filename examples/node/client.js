@@ -1,0 +1,223 @@
+// A client of `gateway.proto` that repeats its calls across several gateways. LSNs and terms are bigints.
+
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import * as grpc from "@grpc/grpc-js";
+import { loadSync } from "@grpc/proto-loader";
+
+const PROTO_URL = new URL("../../crates/proto/proto/walbroker/v1/gateway.proto", import.meta.url);
+const DEFINITIONS = loadSync(fileURLToPath(PROTO_URL), { longs: String, defaults: true });
+const METHODS = /** @type {grpc.ServiceDefinition} */ (DEFINITIONS["walbroker.v1.Gateway"]);
+
+const CHANNEL_OPTIONS = {
+  "grpc.ssl_target_name_override": "gateway.walbroker.internal",
+  "grpc.enable_http_proxy": 0,
+  // Pings end the calls of a frozen gateway.
+  "grpc.keepalive_time_ms": 1000,
+  "grpc.keepalive_timeout_ms": 2000,
+  "grpc.initial_reconnect_backoff_ms": 100,
+  "grpc.max_reconnect_backoff_ms": 1000,
+};
+const CONNECT_TIMEOUT_MS = 2000;
+const MIN_RETRY_DELAY_MS = 10;
+const MAX_RETRY_DELAY_MS = 500;
+const MAX_REQUEST_BYTES = 1 << 20;
+
+/** The codes that gRPC itself reports for a failed connection. */
+const CONNECTION_CODES = [
+  grpc.status.CANCELLED,
+  grpc.status.DEADLINE_EXCEEDED,
+  grpc.status.INTERNAL,
+  grpc.status.UNAVAILABLE,
+  grpc.status.UNKNOWN,
+];
+
+/** @typedef {{ failureCount: number, deadline: number }} Attempts */
+
+export class Client {
+  #channels;
+  #timeoutMs;
+  #index = 0;
+
+  /**
+   * @param {string[]} gateways Addresses such as "host:7500". The first one that works gets every call.
+   * @param {{ tlsDirectory?: string, timeoutMs?: number }} options A call is repeated for `timeoutMs`.
+   */
+  constructor(gateways, { tlsDirectory, timeoutMs = 30_000 } = {}) {
+    const credentials = tlsDirectory ? readCredentials(tlsDirectory) : grpc.credentials.createInsecure();
+    this.#channels = gateways.map((address) => new grpc.Client(address, credentials, CHANNEL_OPTIONS));
+    this.#timeoutMs = timeoutMs;
+  }
+
+  close() {
+    for (const channel of this.#channels) {
+      channel.close();
+    }
+  }
+
+  /**
+   * Becomes the timeline's writer, which fences every earlier one. Call it once.
+   * @param {string} timeline
+   */
+  async openWriter(timeline) {
+    // Each attempt names the term that it replaces, so a delayed one cannot fence this writer.
+    let previousTerm = "0";
+    for (;;) {
+      try {
+        const { term, endLsn } = await this.callUnary("OpenTimeline", { timeline, previousTerm });
+        return new Writer(this, timeline, BigInt(term), BigInt(endLsn));
+      } catch (error) {
+        const term = /** @type {grpc.ServiceError} */ (error).metadata?.get("walbroker-term")[0]?.toString();
+        if (term === undefined || term === previousTerm) {
+          throw error;
+        }
+        previousTerm = term;
+      }
+    }
+  }
+
+  /**
+   * Yields the log from `startLsn` on as it commits, until the timeline is sealed.
+   * @param {string} timeline
+   * @param {bigint} startLsn
+   * @returns {AsyncGenerator<Buffer>}
+   */
+  async *subscribe(timeline, startLsn) {
+    const { path, requestSerialize, responseDeserialize } = METHODS.Subscribe;
+    const attempts = { failureCount: 0, deadline: 0 };
+    let lsn = startLsn;
+    for (;;) {
+      const index = this.#index;
+      /** @type {grpc.ClientReadableStream<{ data: Buffer, isSealed: boolean }> | undefined} */
+      let call;
+      try {
+        const channel = await this.#connectChannel(index);
+        const request = { timeline, startLsn: `${lsn}` };
+        call = channel.makeServerStreamRequest(path, requestSerialize, responseDeserialize, request);
+        for await (const { data } of call) {
+          attempts.deadline = 0;
+          lsn += BigInt(data.length);
+          if (data.length > 0) {
+            attempts.failureCount = 0;
+            yield data;
+          }
+        }
+        return;
+      } catch (error) {
+        attempts.deadline ||= Date.now() + this.#timeoutMs;
+        await this.#prepareRetry(error, index, attempts);
+      } finally {
+        call?.on("error", () => {}).cancel();
+      }
+    }
+  }
+
+  /**
+   * Sends any unary call of `gateway.proto`. 64-bit fields are decimal strings.
+   * @param {string} method
+   * @param {object} request
+   * @returns {Promise<Record<string, string>>}
+   */
+  async callUnary(method, request) {
+    const { path, requestSerialize, responseDeserialize } = METHODS[method];
+    const attempts = { failureCount: 0, deadline: Date.now() + this.#timeoutMs };
+    for (;;) {
+      const index = this.#index;
+      try {
+        const channel = await this.#connectChannel(index);
+        return await new Promise((resolve, reject) => {
+          const options = { deadline: attempts.deadline };
+          channel.makeUnaryRequest(path, requestSerialize, responseDeserialize, request, options, (error, response) =>
+            error ? reject(error) : resolve(response),
+          );
+        });
+      } catch (error) {
+        await this.#prepareRetry(error, index, attempts);
+      }
+    }
+  }
+
+  /**
+   * A frozen gateway accepts connections and completes no handshake, for which gRPC has no timeout.
+   * @param {number} index
+   * @returns {Promise<grpc.Client>}
+   */
+  #connectChannel(index) {
+    const client = this.#channels[index];
+    const channel = client.getChannel();
+    const deadline = Date.now() + CONNECT_TIMEOUT_MS;
+    return new Promise((resolve, reject) => {
+      const checkState = (/** @type {Error | undefined} */ error) => {
+        const state = channel.getConnectivityState(true);
+        if (error) {
+          reject(Object.assign(error, { code: grpc.status.UNAVAILABLE }));
+        } else if (state === grpc.connectivityState.IDLE || state === grpc.connectivityState.CONNECTING) {
+          channel.watchConnectivityState(state, deadline, checkState);
+        } else {
+          resolve(client);
+        }
+      };
+      checkState(undefined);
+    });
+  }
+
+  /**
+   * Throws `error` unless another attempt can succeed before the deadline.
+   * @param {unknown} error
+   * @param {number} index The gateway that has failed.
+   * @param {Attempts} attempts
+   */
+  async #prepareRetry(error, index, attempts) {
+    const { code } = /** @type {grpc.ServiceError} */ (error);
+    const isUnavailable = CONNECTION_CODES.includes(code);
+    // Calls that fail together move together, because each move costs a writer an election.
+    if (isUnavailable && this.#index === index) {
+      this.#index = (index + 1) % this.#channels.length;
+    }
+    const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** attempts.failureCount++, MAX_RETRY_DELAY_MS);
+    if (!(isUnavailable || code === grpc.status.RESOURCE_EXHAUSTED) || Date.now() + delayMs >= attempts.deadline) {
+      throw error;
+    }
+    await setTimeout(delayMs * (0.5 + Math.random() / 2));
+  }
+}
+
+class Writer {
+  #client;
+
+  /**
+   * @param {Client} client
+   * @param {string} timeline
+   * @param {bigint} term
+   * @param {bigint} endLsn
+   */
+  constructor(client, timeline, term, endLsn) {
+    this.#client = client;
+    this.timeline = timeline;
+    this.term = term;
+    this.endLsn = endLsn;
+  }
+
+  /**
+   * Commits `data` at `endLsn`. Await it before the next one. After a timeout, repeating it duplicates nothing.
+   * @param {Uint8Array} data
+   */
+  async append(data) {
+    const { timeline, term, endLsn } = this;
+    for (let offset = 0; offset < data.length; offset += MAX_REQUEST_BYTES) {
+      const [lsn, part] = [endLsn + BigInt(offset), data.subarray(offset, offset + MAX_REQUEST_BYTES)];
+      await this.#client.callUnary("Append", { timeline, term: `${term}`, lsn: `${lsn}`, data: part });
+    }
+    this.endLsn = endLsn + BigInt(data.length);
+  }
+}
+
+/** @param {string} directory */
+function readCredentials(directory) {
+  const [authority, key, certificate] = ["ca", "key", "cert"].map((name) =>
+    readFileSync(join(directory, `${name}.pem`)),
+  );
+  return grpc.credentials.createSsl(authority, key, certificate);
+}
