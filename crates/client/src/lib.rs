@@ -52,6 +52,7 @@ use self::internal::{Clock, Pacer, SessionOptions, SessionPool, reset_timer};
 #[doc(hidden)]
 pub mod internal {
     pub use crate::catalog::{ChainLink, connect_catalog_relay, receive_update};
+    pub use crate::catalog::{TimelinePin, TimelinePins, connect_with_pins};
     pub use crate::clock::{Clock, reset_timer};
     pub use crate::pacer::Pacer;
     pub use crate::segment_handover::fetch_dependency_report;

@@ -1,6 +1,9 @@
 //! What each certificate may do through a gateway.
 
+use std::sync::OnceLock;
+
 use walbroker_catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_client::internal::TimelinePin;
 use walbroker_core::TimelineId;
 use walbroker_core::flow::{MemoryOwner, Reservation};
 use walbroker_proto::Identity;
@@ -38,6 +41,8 @@ impl Access {
 #[derive(Debug)]
 pub(crate) struct Caller {
     pub(crate) identity: Identity,
+    /// Of the timeline that the call has looked up.
+    pub(crate) pin: OnceLock<TimelinePin>,
     pub(crate) _call_memory: Reservation,
 }
 

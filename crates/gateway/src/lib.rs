@@ -4,7 +4,9 @@ mod access;
 mod calls;
 mod failures;
 mod holds;
+mod lookups;
 mod metrics;
+mod permits;
 mod reads;
 mod reports;
 mod service;
@@ -15,17 +17,20 @@ mod timelines;
 mod writer_task;
 mod writes;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Builder;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
-use walbroker_client::{Client, ClientSettings};
+use walbroker_client::Client;
+use walbroker_client::internal::{TimelinePins, connect_with_pins};
 use walbroker_proto::format_error_chain;
 use walbroker_proto::v1::GatewayReport;
 use walbroker_service::ServiceContext;
 
+use self::lookups::Lookups;
 use self::metrics::Metrics;
 pub use self::settings::GatewaySettings;
 use self::writer_task::WriterTask;
@@ -47,16 +52,19 @@ pub async fn run_gateway(settings: GatewaySettings, context: ServiceContext) -> 
 async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> anyhow::Result<()> {
     let (transport, shutdown) = (&context.transport, &context.shutdown);
     let listener = transport.bind_listener(settings.node.listen).await?;
-    let connecting = connect_client(&settings, &context);
+    let pins = TimelinePins::new(settings.max_idle_timelines);
+    let connecting = connect_client(&settings, &pins, &context);
     let Some(client) = shutdown.run_until_cancelled(connecting).await.transpose()? else {
         return Ok(());
     };
+    let lookups = Arc::new(Lookups::new(client.clone(), pins));
     let metrics = Metrics::new(&mut context.metrics.lock());
     let (mut tasks, stop) = (JoinSet::new(), CancellationToken::new());
     let senders = (0..settings.get_writer_count()).map(|_| {
         let (sender, receiver) = mpsc::unbounded_channel();
         let task = WriterTask::new(
             client.clone(),
+            lookups.clone(),
             settings.get_sequencer_settings(),
             metrics.clone(),
         );
@@ -78,7 +86,7 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     let send_reports =
         |broker| reports::send_reports(broker, report.clone(), metrics.clone(), context.clone());
     let reporters = JoinSet::from_iter(settings.brokers.into_iter().map(send_reports));
-    let routes = service::create_routes(client, writers, metrics, &context);
+    let routes = service::create_routes(client, lookups, writers, metrics, &context);
     tracing::info!(%address, "the gateway is listening");
     context.readiness.set_ready(true);
     tokio::select! {
@@ -94,22 +102,20 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
 /// Waits until a node has sent the catalog's nodes. The client follows only the timelines in use.
 async fn connect_client(
     settings: &GatewaySettings,
+    pins: &TimelinePins,
     context: &ServiceContext,
 ) -> anyhow::Result<Client> {
-    let client_settings = ClientSettings {
-        transport: settings.node.transport.clone(),
-        timeout: settings.timeout,
-        ..ClientSettings::from_nodes(&settings.nodes)
-    };
+    let (transport, timeout) = (&context.transport, settings.timeout);
     let wait_reason = "no address in nodes has answered";
     context.readiness.set_wait_reason(Some(wait_reason));
     loop {
-        match Client::connect_without_listing(&client_settings).await {
+        let (query, pins) = (Default::default(), Some(pins.clone()));
+        match connect_with_pins(transport, &settings.nodes, query, pins, timeout).await {
             Err(error) if error.is_transient() => {
                 tracing::warn!(cause = format_error_chain(&error), "{wait_reason}");
                 tokio::time::sleep(CONNECT_RETRY_DELAY).await;
             }
-            result => return Ok(result?),
+            result => return Ok(Client::new(transport.clone(), result?, timeout)),
         }
     }
 }

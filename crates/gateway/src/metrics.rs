@@ -11,6 +11,7 @@ use walbroker_service::add_metric;
 #[derive(Clone)]
 pub(crate) struct Metrics {
     pub(crate) open_timelines: Gauge,
+    pub(crate) followed_timelines: Gauge,
     pub(crate) openings: Counter,
     pub(crate) appends: Counter,
     pub(crate) appended_bytes: Counter,
@@ -30,6 +31,11 @@ impl Metrics {
                 registry,
                 "open_timelines",
                 "Timelines that this gateway is writing",
+            ),
+            followed_timelines: add_metric(
+                registry,
+                "followed_timelines",
+                "Timelines in its part of the catalog",
             ),
             openings: add_metric(
                 registry,

@@ -20,6 +20,7 @@ use walbroker_service::ServiceContext;
 
 use crate::access::{Access, Caller};
 use crate::holds::HoldRates;
+use crate::lookups::Lookups;
 use crate::metrics::Metrics;
 use crate::sessions::start_session;
 use crate::writes::Writers;
@@ -35,6 +36,7 @@ pub(crate) type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 #[derive(Clone)]
 pub(crate) struct Service {
     pub(crate) client: Client,
+    pub(crate) lookups: Arc<Lookups>,
     /// The listener's transport, whose budget holds incomplete requests and unread responses.
     transport: Transport,
     call_memory: MemoryBudget,
@@ -46,12 +48,14 @@ pub(crate) struct Service {
 
 pub(crate) fn create_routes(
     client: Client,
+    lookups: Arc<Lookups>,
     writers: Writers,
     metrics: Metrics,
     context: &ServiceContext,
 ) -> Routes {
     let service = Service {
         client,
+        lookups,
         transport: context.transport.clone(),
         call_memory: MemoryBudget::new(CALL_MEMORY_BYTES),
         writers: Arc::new(writers),
@@ -80,6 +84,7 @@ impl Service {
         };
         Ok(Caller {
             identity,
+            pin: Default::default(),
             _call_memory: memory,
         })
     }
@@ -106,8 +111,10 @@ impl Gateway for Service {
         &self,
         request: Request<CreateTimelineRequest>,
     ) -> Result<Response<TimelineDescription>, Status> {
-        let _caller = self.admit_call(&request, Access::Create)?;
-        let description = self.create_or_find_timeline(request.into_inner()).await?;
+        let caller = self.admit_call(&request, Access::Create)?;
+        let description = self
+            .create_or_find_timeline(&caller, request.into_inner())
+            .await?;
         Ok(Response::new(description))
     }
 

@@ -12,7 +12,6 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 const THREADS_PER_WRITER: usize = 2;
 /// An opening takes about 1 KiB, and resuming a closed one takes an election.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
-pub(crate) const MAX_OPEN_TIMELINE_COUNT: usize = 100_000;
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT: Duration = Duration::from_hours(1);
 
@@ -44,6 +43,10 @@ pub struct GatewaySettings {
     /// Number of threads [default: one per core, up to 4]
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroU8>,
+    /// Above this number of open timelines, the idle ones are closed, and their next append takes an
+    /// election. It also limits the unused timelines that the gateway remembers
+    #[arg(long, value_name = "COUNT", default_value_t = 100_000, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..=200_000))]
+    pub max_idle_timelines: usize,
     /// How long a call waits without progress before it fails with UNAVAILABLE
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_timeout)]
     pub timeout: Duration,
@@ -65,7 +68,7 @@ impl GatewaySettings {
         SequencerSettings {
             timeout: self.timeout,
             idle_timeout: IDLE_TIMEOUT,
-            max_timeline_count: MAX_OPEN_TIMELINE_COUNT / self.get_writer_count(),
+            max_timeline_count: self.max_idle_timelines / self.get_writer_count(),
         }
     }
 }

@@ -1,7 +1,6 @@
 //! Finds, creates and describes timelines.
 
 use walbroker_catalog::{ConsumerSpec, TimelineRequest, TimelineSpec};
-use walbroker_client::ClientError;
 use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId};
 use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::v1::create_timeline_request::Consumer;
@@ -12,15 +11,19 @@ use crate::failures::convert_error;
 use crate::service::Service;
 
 impl Service {
-    /// Returns the timeline with the id `text`, if `caller` may access it.
+    /// Returns the timeline with the id `text`, if `caller` may access it. The catalog follows it
+    /// until the call ends.
     pub(crate) async fn find_timeline(
         &self,
         caller: &Caller,
         text: &str,
     ) -> Result<TimelineSpec, Failure> {
-        let lookup = self.client.find_timeline(parse_timeline(text)?);
-        let spec = lookup.await.map_err(convert_error)?;
+        let lookup = self
+            .lookups
+            .find_timeline(caller.get_owner(), parse_timeline(text)?);
+        let (spec, pin) = lookup.await?;
         caller.authorize_timeline(&spec)?;
+        _ = caller.pin.set(pin);
         Ok(spec)
     }
 
@@ -40,6 +43,7 @@ impl Service {
 
     pub(crate) async fn create_or_find_timeline(
         &self,
+        caller: &Caller,
         request: CreateTimelineRequest,
     ) -> Result<TimelineDescription, Failure> {
         let request = parse_creation(request)?;
@@ -49,7 +53,7 @@ impl Service {
             Err(error) if error.is_transient() => return Err(convert_error(error.into())),
             Err(error) => error,
         };
-        match self.client.find_timeline(request.id).await {
+        match self.find_timeline(caller, &request.id.to_string()).await {
             Ok(spec) if has_parameters(&spec, &request) => self.describe_spec(&spec).await,
             Ok(_) => Err(Failure::new(
                 Reason::TimelineExists,
@@ -58,8 +62,10 @@ impl Service {
                     request.id
                 ),
             )),
-            Err(ClientError::Catalog(_)) => Err(convert_error(error.into())),
-            Err(error) => Err(convert_error(error)),
+            Err(failure) if failure.reason == Reason::UnknownTimeline => {
+                Err(convert_error(error.into()))
+            }
+            Err(failure) => Err(failure),
         }
     }
 }

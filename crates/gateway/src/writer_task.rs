@@ -13,8 +13,9 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 use walbroker_catalog::TimelineSpec;
-use walbroker_client::internal::Clock;
+use walbroker_client::internal::{Clock, TimelinePin};
 use walbroker_client::{BatchWriter, Client, ClientError, WriterError, WriterOptions};
+use walbroker_core::flow::MemoryOwner;
 use walbroker_core::{Instant, Lsn, Term, TimelineId};
 use walbroker_gateway_core::{
     Delegation, Driver, Rejection, Reply, Request, Sequencer, SequencerSettings,
@@ -24,6 +25,7 @@ use walbroker_service::Liveness;
 
 use crate::calls::{Call, Waiter};
 use crate::failures::{build_unknown_timeline, convert_error};
+use crate::lookups::Lookups;
 use crate::metrics::Metrics;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -40,8 +42,12 @@ pub(crate) struct SubmissionBatch {
 }
 
 enum Completion {
-    /// The number of requests that had arrived when the lookup began, and its result.
-    Lookup(usize, Result<TimelineSpec, ClientError>),
+    /// The tenant, the number of its requests that had arrived when the lookup began, and its result.
+    Lookup(
+        MemoryOwner,
+        usize,
+        Result<(TimelineSpec, TimelinePin), Failure>,
+    ),
     Read(Lsn, Result<Bytes, ClientError>),
 }
 
@@ -49,14 +55,17 @@ pub(crate) struct WriterTask {
     sequencer: Sequencer<Waiter>,
     driver: WriterDriver,
     clock: Clock,
-    /// The requests of the timelines that are being looked up, in order.
-    lookups: FxHashMap<TimelineId, Vec<Submission>>,
+    /// The requests that wait for a lookup, in order. One tenant's lookups never wait for another's.
+    waiting_requests: FxHashMap<(TimelineId, MemoryOwner), Vec<Submission>>,
+    /// Of the sequencer's timelines, and until the next tick of those that have left it.
+    pins: FxHashMap<TimelineId, TimelinePin>,
     /// This task's part of the gauge.
     reported_timeline_count: i64,
 }
 
 struct WriterDriver {
     client: Client,
+    lookups: Arc<Lookups>,
     writer: BatchWriter,
     timeout: Duration,
     operations: FuturesUnordered<BoxFuture<'static, (TimelineId, Completion)>>,
@@ -69,12 +78,18 @@ struct WriterDriver {
 }
 
 impl WriterTask {
-    pub(crate) fn new(client: Client, settings: SequencerSettings, metrics: Metrics) -> Self {
+    pub(crate) fn new(
+        client: Client,
+        lookups: Arc<Lookups>,
+        settings: SequencerSettings,
+        metrics: Metrics,
+    ) -> Self {
         Self {
             sequencer: Sequencer::new(settings),
             driver: WriterDriver {
                 writer: client.create_batch_writer(WriterOptions::default()),
                 client,
+                lookups,
                 timeout: settings.timeout,
                 operations: FuturesUnordered::new(),
                 answered_calls: Vec::new(),
@@ -83,7 +98,8 @@ impl WriterTask {
                 appended_bytes: 0,
             },
             clock: Clock::start(),
-            lookups: FxHashMap::default(),
+            waiting_requests: FxHashMap::default(),
+            pins: FxHashMap::default(),
             reported_timeline_count: 0,
         }
     }
@@ -128,6 +144,10 @@ impl WriterTask {
             if is_tick_due {
                 liveness.record_tick();
                 self.sequencer.handle_tick(now, &mut self.driver);
+                self.release_pins();
+                let catalog = self.driver.client.get_catalog_client().get_catalog();
+                let followed_count = catalog.get_timeline_count() as i64;
+                self.driver.metrics.followed_timelines.set(followed_count);
             }
             self.sequencer.advance_timelines(&mut self.driver);
             self.publish_results();
@@ -141,16 +161,14 @@ impl WriterTask {
             .map(|submission| submission.timeline);
         self.driver.writer.prefetch_timelines(timelines);
         for submission in batch.submissions {
-            let timeline = submission.timeline;
+            let (timeline, caller) = (submission.timeline, &submission.waiter.call.caller);
+            let key = (timeline, caller.get_owner());
+            if let Some(waiting) = self.waiting_requests.get_mut(&key) {
+                waiting.push(submission);
+                continue;
+            }
             match self.sequencer.find_tenant(timeline) {
-                Some(tenant)
-                    if submission
-                        .waiter
-                        .call
-                        .caller
-                        .identity
-                        .can_see_tenant(tenant) =>
-                {
+                Some(tenant) if caller.identity.can_see_tenant(tenant) => {
                     self.sequencer.submit_request(
                         now,
                         timeline,
@@ -161,34 +179,44 @@ impl WriterTask {
                 Some(_) => self
                     .driver
                     .fail_request(submission.waiter, build_unknown_timeline(timeline)),
-                None => {
-                    let waiting = self.lookups.entry(timeline).or_default();
-                    waiting.push(submission);
-                    if waiting.len() == 1 {
-                        self.driver.start_lookup(timeline, 1);
-                    }
-                }
+                None => self.start_lookup(key, vec![submission]),
             }
         }
     }
 
+    fn start_lookup(
+        &mut self,
+        (timeline, owner): (TimelineId, MemoryOwner),
+        submissions: Vec<Submission>,
+    ) {
+        let (lookups, request_count) = (self.driver.lookups.clone(), submissions.len());
+        self.waiting_requests.insert((timeline, owner), submissions);
+        self.driver.operations.push(Box::pin(async move {
+            let result = lookups.find_timeline(owner, timeline).await;
+            (timeline, Completion::Lookup(owner, request_count, result))
+        }));
+    }
+
     fn handle_completion(&mut self, now: Instant, timeline: TimelineId, completion: Completion) {
-        let (request_count, result) = match completion {
-            Completion::Lookup(request_count, result) => (request_count, result),
+        let (key, request_count, result) = match completion {
+            Completion::Lookup(owner, request_count, result) => {
+                ((timeline, owner), request_count, result)
+            }
             Completion::Read(lsn, result) => {
                 return self
                     .sequencer
                     .handle_read(now, &mut self.driver, timeline, lsn, result);
             }
         };
-        let mut submissions = self.lookups.remove(&timeline).unwrap_or_default();
-        let spec = result.map_err(convert_error);
+        let mut submissions = self.waiting_requests.remove(&key).unwrap_or_default();
         // The timeline may have been created since the lookup began.
-        if spec.is_err() && submissions.len() > request_count {
-            let later = submissions.split_off(request_count);
-            self.driver.start_lookup(timeline, later.len());
-            self.lookups.insert(timeline, later);
+        if result.is_err() && submissions.len() > request_count {
+            self.start_lookup(key, submissions.split_off(request_count));
         }
+        let spec = result.map(|(spec, pin)| {
+            self.pins.insert(timeline, pin);
+            spec
+        });
         for Submission {
             request, waiter, ..
         } in submissions
@@ -205,6 +233,13 @@ impl WriterTask {
                 }
                 Err(failure) => self.driver.fail_request(waiter, failure),
             }
+        }
+    }
+
+    fn release_pins(&mut self) {
+        if self.pins.len() > self.sequencer.get_timeline_count() {
+            self.pins
+                .retain(|&timeline, _| self.sequencer.find_tenant(timeline).is_some());
         }
     }
 
@@ -231,14 +266,6 @@ impl WriterTask {
 }
 
 impl WriterDriver {
-    fn start_lookup(&mut self, timeline: TimelineId, request_count: usize) {
-        let client = self.client.clone();
-        self.operations.push(Box::pin(async move {
-            let result = client.find_timeline(timeline).await;
-            (timeline, Completion::Lookup(request_count, result))
-        }));
-    }
-
     fn fail_request(&mut self, waiter: Waiter, failure: Failure) {
         self.metrics.count_failure(failure.reason);
         self.answered_calls

@@ -1,12 +1,10 @@
 //! The calls that write: admits their requests, and passes them to the writer tasks.
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use rustc_hash::{FxBuildHasher, FxHashMap};
-use tokio::sync::{Semaphore, mpsc};
+use rustc_hash::FxBuildHasher;
+use tokio::sync::mpsc;
 use walbroker_core::flow::{Account, MemoryOwner, Reservation};
 use walbroker_core::{Lsn, Term, TimelineId};
 use walbroker_gateway_core::Request;
@@ -18,6 +16,7 @@ use walbroker_proto::v1::{
 
 use crate::access::{Caller, parse_timeline};
 use crate::calls::{Call, CallGuard, Waiter, compute_cost};
+use crate::permits::TenantPermits;
 use crate::writer_task::{Submission, SubmissionBatch};
 
 /// What the unfinished appends of all tenants share. A lone tenant's sessions may use half.
@@ -31,8 +30,7 @@ pub(crate) struct Writers {
     /// `queue_permits` bounds each channel.
     tasks: Vec<mpsc::UnboundedSender<SubmissionBatch>>,
     memory: MemoryQueue,
-    /// Has an entry for each tenant that has written.
-    queue_permits: Mutex<FxHashMap<MemoryOwner, Arc<Semaphore>>>,
+    queue_permits: TenantPermits,
 }
 
 impl Writers {
@@ -40,7 +38,7 @@ impl Writers {
         Self {
             tasks,
             memory: MemoryQueue::new(APPEND_MEMORY_BYTES),
-            queue_permits: Mutex::default(),
+            queue_permits: TenantPermits::new(MAX_QUEUED_COUNT),
         }
     }
 
@@ -129,15 +127,10 @@ impl Writers {
 
     /// Passes at most [`MAX_QUEUED_COUNT`] requests of `owner` to the tasks of their timelines.
     pub(crate) async fn submit_requests(&self, owner: MemoryOwner, submissions: Vec<Submission>) {
-        let create_semaphore = || Arc::new(Semaphore::new(MAX_QUEUED_COUNT));
-        let semaphore = self
+        let mut permits = self
             .queue_permits
-            .lock()
-            .entry(owner)
-            .or_insert_with(create_semaphore)
-            .clone();
-        let acquiring = semaphore.acquire_many_owned(submissions.len() as u32);
-        let mut permits = acquiring.await.expect("the semaphore is never closed");
+            .acquire_permits(owner, submissions.len())
+            .await;
         let mut batches: Vec<_> = self.tasks.iter().map(|_| Vec::new()).collect();
         for submission in submissions {
             // The tables of a task index by the low bits of the same hash.

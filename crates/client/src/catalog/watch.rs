@@ -27,6 +27,7 @@ use walbroker_remote_store::{
 };
 
 use super::calls::{NodeCaller, Target, decode_node_batch, is_refusal};
+use super::pins::TimelinePins;
 use super::store_route::StoreRoute;
 use super::versions::find_later_version;
 use crate::ClientError;
@@ -52,6 +53,17 @@ pub(crate) async fn connect_to_nodes(
     first_query: CatalogQuery,
     timeout: Duration,
 ) -> Result<CatalogClient, ClientError> {
+    connect_with_pins(transport, addresses, first_query, None, timeout).await
+}
+
+/// With `pins`, the catalog forgets the timelines that were looked up and are no longer pinned.
+pub async fn connect_with_pins(
+    transport: &Transport,
+    addresses: &[String],
+    first_query: CatalogQuery,
+    pins: Option<TimelinePins>,
+    timeout: Duration,
+) -> Result<CatalogClient, ClientError> {
     let create_target = |address: &String| {
         let (address, identity) = (address.trim().to_owned(), None);
         let target = Target { address, identity };
@@ -67,6 +79,7 @@ pub(crate) async fn connect_to_nodes(
         None,
         Catalog::default(),
         first_query,
+        pins,
         timeout,
     );
     answer.await?;
@@ -90,6 +103,7 @@ pub(crate) async fn connect_through_store(
         Some(route),
         catalog,
         first_query,
+        None,
         timeout,
     );
     if !is_new {
@@ -110,6 +124,7 @@ fn start_watcher(
     route: Option<StoreRoute>,
     catalog: Catalog,
     first_query: CatalogQuery,
+    pins: Option<TimelinePins>,
     timeout: Duration,
 ) -> (CatalogClient, BoxFuture<'static, Result<(), StoreError>>) {
     let (catalog, receiver) = watch::channel(Arc::new(catalog));
@@ -135,6 +150,7 @@ fn start_watcher(
         last_sequence: 0,
         next_node: None,
         has_all_timelines: false,
+        pins,
     };
     tokio::spawn(async move {
         let is_connected = || shared.current_node.lock().is_some();
@@ -340,6 +356,7 @@ struct Watcher {
     /// A node that has a later version than that of the current watch.
     next_node: Option<Target>,
     has_all_timelines: bool,
+    pins: Option<TimelinePins>,
 }
 
 impl Watcher {
@@ -372,6 +389,9 @@ impl Watcher {
     }
 
     async fn run_watch(&mut self) -> Result<Infallible, Status> {
+        if let Some(pins) = &self.pins {
+            pins.evict_timelines(&self.shared.catalog).await;
+        }
         let (requests, mut updates) = self.open_watch().await?;
         // The first update replaces the catalog.
         let mut catalog = None;
@@ -601,6 +621,16 @@ impl Watcher {
         let has_failed_query = |pending: &PendingQuery| pending.sequence <= update.failed_sequence;
         if self.pending.iter().any(has_failed_query) {
             return Err(Status::unavailable(update.failure.clone()));
+        }
+        if self
+            .pins
+            .as_ref()
+            .is_some_and(|pins| pins.needs_eviction(catalog))
+        {
+            self.next_node = self.shared.current_node.lock().take();
+            return Err(Status::unavailable(
+                "the watch restarts with fewer timelines",
+            ));
         }
         if update.is_isolated && !is_first {
             return Err(Status::unavailable(

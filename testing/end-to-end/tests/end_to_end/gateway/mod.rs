@@ -6,6 +6,7 @@ mod faults;
 mod faulty_tenant;
 mod holds;
 mod language_clients;
+mod limits;
 mod subscriptions;
 mod timelines;
 
