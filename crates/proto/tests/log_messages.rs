@@ -166,6 +166,7 @@ impl Samples {
                 term,
                 max_copy_rate: Some(lsn.0 as u32).filter(|rate| rate % 2 == 0),
                 is_read_only: true,
+                consumer_version: 7,
             }),
             RequestBody::Unsubscribe(epoch),
             RequestBody::Credit(request_id),

@@ -1,13 +1,13 @@
 //! The state that all streams of a consumer share.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use walbroker_core::flow::TokenBucket;
 use walbroker_core::links::Links;
 use walbroker_core::protocol::{RequestBody, Subscribe};
-use walbroker_core::{Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
+use walbroker_core::{CatalogVersion, Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
 use super::hedge::HedgeBudget;
 use super::lease::{Arrivals, Lease, Role};
@@ -62,6 +62,8 @@ pub(super) struct Context {
     pub(super) settings: ConsumerSettings,
     /// Whether the streams are those of a [`crate::subscriber::Subscriber`].
     pub(super) is_read_only: bool,
+    /// Only for the few timelines whose consumer has changed.
+    pub(super) consumer_versions: BTreeMap<TimelineId, CatalogVersion>,
     /// The time for which the consumer has been receiving. It excludes the consumer's own pauses.
     pub(super) now: Instant,
     pub(super) links: Links,
@@ -121,6 +123,10 @@ impl Context {
             term,
             max_copy_rate: (role == Role::Standby).then_some(self.settings.max_copy_rate),
             is_read_only: self.is_read_only,
+            consumer_version: self
+                .consumer_versions
+                .get(&timeline)
+                .map_or(0, |version| version.0),
         };
         (self.links).send_request(node, timeline, RequestBody::Subscribe(request));
         self.nodes.get_node_mut(node).add_streams(1);

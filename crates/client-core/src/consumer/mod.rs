@@ -27,7 +27,7 @@ use walbroker_core::progress::{NodeRole, Progress, Report};
 use walbroker_core::protocol::{
     Heartbeat, ReplyBody, RequestBody, RequestTag, Response, STREAM_WINDOW_BYTES,
 };
-use walbroker_core::{Instant, Lsn, Membership, NodeId, Term, TimelineId};
+use walbroker_core::{CatalogVersion, Instant, Lsn, Membership, NodeId, Term, TimelineId};
 
 use self::context::{Context, Timer};
 use self::lease::Role;
@@ -112,6 +112,15 @@ impl Consumer {
             }
             stream.review_sources(&mut self.context);
         }
+    }
+
+    /// Sets the catalog version that has assigned the timeline to this consumer, for its later
+    /// subscriptions. `None` stands for the timeline's creation.
+    pub fn set_consumer_version(&mut self, timeline: TimelineId, version: Option<CatalogVersion>) {
+        match version {
+            Some(version) => self.context.consumer_versions.insert(timeline, version),
+            None => self.context.consumer_versions.remove(&timeline),
+        };
     }
 
     /// Returns whether the timeline is streamed as a follower.

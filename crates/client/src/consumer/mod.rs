@@ -119,14 +119,21 @@ impl LogConsumer {
     /// Streams the timeline from `lsn`: see [`Consumer::add_timeline`]. It does not report `lsn` as
     /// durable.
     pub fn add_timeline(&mut self, spec: &TimelineSpec, claim: u64, lsn: Lsn, term: Term) {
+        self.copy_consumer_version(spec.id);
         self.consumer.add_timeline(spec, claim, lsn, term);
         self.register_timeline(spec);
     }
 
     /// Continues the timeline's stream under another claim: see [`Consumer::change_claim`].
     pub fn change_claim(&mut self, spec: &TimelineSpec, claim: u64) {
+        self.copy_consumer_version(spec.id);
         self.consumer.change_claim(spec, claim);
         self.register_timeline(spec);
+    }
+
+    fn copy_consumer_version(&mut self, timeline: TimelineId) {
+        let version = self.catalog.borrow().get_consumer_version(timeline);
+        self.consumer.set_consumer_version(timeline, version);
     }
 
     fn register_timeline(&mut self, spec: &TimelineSpec) {
@@ -145,6 +152,7 @@ impl LogConsumer {
     /// Ends the timeline's stream. No later batch has a chunk of it.
     pub fn remove_timeline(&mut self, timeline: TimelineId) {
         self.consumer.remove_timeline(timeline);
+        self.consumer.set_consumer_version(timeline, None);
         self.progress.unregister_timeline(timeline);
     }
 

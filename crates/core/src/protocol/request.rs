@@ -148,6 +148,9 @@ pub struct Subscribe {
     /// Takes no lease, and needs only the right to read. The stream sends a notice instead of any
     /// bytes that are not in memory or exceed the credit, and an empty message when a seal starts.
     pub is_read_only: bool,
+    /// The catalog version that has assigned the timeline to the sender, or zero for its creation.
+    /// A node that lacks it refuses: its claim is another consumer's, and the change would fence the stream.
+    pub consumer_version: u64,
 }
 
 /// Reads committed bytes without a lease. Answered by [`super::ReplyBody::Read`].

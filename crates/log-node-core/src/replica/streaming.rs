@@ -27,6 +27,13 @@ impl Replica {
         subscribe: Subscribe,
     ) -> Result<(), Refusal> {
         self.check_readable(subscribe.lsn)?;
+        if subscribe.consumer_version > context.catalog_version.0 {
+            context.needs_catalog = true;
+            return Err(Refusal::Unavailable(format!(
+                "its catalog lacks version {}, which has changed the timeline's consumer",
+                subscribe.consumer_version
+            )));
+        }
         let state = context.sessions.get_session(session);
         let role = state.map(|state| state.role);
         let kind = match role.map(MemoryOwner::from) {

@@ -149,32 +149,33 @@ fn replaced_disk_inherits_no_claim_from_before_a_reversed_consumer_change() {
 }
 
 #[test]
-fn known_issue_lagging_replica_fences_a_consumer_that_has_returned() {
+fn lagging_replica_never_fences_a_consumer_that_has_returned() {
     let (timeline, node) = (TimelineId::from(2), NodeId(100));
-    let mut cluster = start_subscribed_cluster(timeline, node, 1);
-    for node in [Some(NodeId(101)), Some(node)] {
-        let change = Change::SetConsumer { timeline, node };
-        cluster.catalog.apply_changes([change]).unwrap();
+    // The claim from before the changes is 5.
+    for claim in [2, 6] {
+        let mut cluster = start_subscribed_cluster(timeline, node, 5);
+        for node in [Some(NodeId(101)), Some(node)] {
+            let change = Change::SetConsumer { timeline, node };
+            cluster.catalog.apply_changes([change]).unwrap();
+        }
+        // The consumer starts after both changes, which the replica has not yet applied.
+        let session = cluster.open_session(NODES[1], SessionRole::Consumer { node, tenant: None });
+        let subscribe = RequestBody::Subscribe(Subscribe {
+            epoch: StreamEpoch { claim, counter: 1 },
+            consumer_version: cluster.catalog.get_consumer_version(timeline).unwrap().0,
+            ..Subscribe::default()
+        });
+        cluster.send_timeline_request(session, timeline, subscribe.clone());
+        cluster.deliver_catalog(&NODES);
+        cluster.send_timeline_request(session, timeline, subscribe);
+        let replies = cluster.take_replies(session);
+        assert!(
+            matches!(
+                &replies[..],
+                [ReplyBody::Refused(refused), ReplyBody::Data(_)]
+                    if matches!(refused.refusal, Refusal::Unavailable(_))
+            ),
+            "{replies:?}"
+        );
     }
-    // The consumer starts after both changes, which the replica has not yet applied.
-    let session = cluster.open_session(NODES[1], SessionRole::Consumer { node, tenant: None });
-    let (claim, counter) = (2, 1);
-    let subscribe = Subscribe {
-        epoch: StreamEpoch { claim, counter },
-        lsn: Lsn(0),
-        term: Term(0),
-        ..Subscribe::default()
-    };
-    cluster.send_timeline_request(session, timeline, RequestBody::Subscribe(subscribe));
-    let is_fenced = |cluster: &mut Cluster| {
-        cluster.take_replies(session).iter().any(|reply| {
-            matches!(reply, ReplyBody::Refused(it) if matches!(it.refusal, Refusal::StaleEpoch(_)))
-        })
-    };
-    assert!(!is_fenced(&mut cluster));
-    cluster.deliver_catalog(&NODES);
-    assert!(
-        is_fenced(&mut cluster),
-        "known issue no longer shows: the returned consumer keeps its stream; remove it from docs/known-issues.md and invert this test"
-    );
 }

@@ -222,7 +222,7 @@ fn draw_consumer_request(random: &mut Random, state: &ReplicaState) -> RequestBo
             lsn,
             term,
             max_copy_rate: Some(lsn.0 as u32).filter(|rate| rate % 2 == 0),
-            is_read_only: false,
+            ..Subscribe::default()
         }),
     }
 }

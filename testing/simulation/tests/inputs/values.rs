@@ -119,7 +119,7 @@ generate_structs! {
     Elected { membership_version, writer, candidacy, history }
     Append { membership_version, term, lsn, commit_lsn, data }
     Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
-    Subscribe { epoch, lsn, term, max_copy_rate, is_read_only }
+    Subscribe { epoch, lsn, term, max_copy_rate, is_read_only, consumer_version }
     Read { request_id, lsn, max_bytes }
     Fetch { history, commit_lsn, end_lsn, max_bytes }
     LeaseRequest { request_id, membership_version, epoch, is_probe, is_renewal, incarnation }

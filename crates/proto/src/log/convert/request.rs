@@ -19,7 +19,7 @@ convert_structs! {
     Elected => log_request::Elected { membership_version, writer, candidacy, history }
     Append => log_request::Append { membership_version, term, lsn, commit_lsn, data }
     Reserve => log_request::Reserve { membership_version, term, lsn, first_end_lsn, end_lsn }
-    Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate, is_read_only }
+    Subscribe => log_request::Subscribe { epoch, lsn, term, max_copy_rate, is_read_only, consumer_version }
     Read => log_request::Read { request_id, lsn, max_bytes }
     Fetch => log_request::Fetch { history, commit_lsn, end_lsn, max_bytes }
     LeaseRequest => log_request::Lease { request_id, membership_version, epoch, is_probe, is_renewal, incarnation }
