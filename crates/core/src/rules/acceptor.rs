@@ -131,6 +131,19 @@ impl Acceptor {
         }
     }
 
+    /// Switches to the log of `donor`. This replica may have voted for the loser of that term, and
+    /// must not refuse the winner's announcement as another writer's.
+    pub fn follow_donor(&mut self, donor: &ReplicaState) {
+        let term = donor.history.get_term();
+        if term != self.history.get_term()
+            && term == self.promise.term
+            && self.promise != donor.promise
+        {
+            self.promise.writer = None;
+        }
+        self.adopt_history(&donor.history);
+    }
+
     /// Takes over promises that this replica may have made and lost. It cannot know to whom it
     /// promised `term`, so it grants that term to nobody.
     pub fn raise_promises(&mut self, term: Term, writer_promise: TermPromise) {

@@ -289,7 +289,7 @@ impl Replica {
     }
 
     fn adopt_donor_log(&mut self, context: &mut Context, state: &ReplicaState) {
-        self.update_acceptor(context, |acceptor| acceptor.adopt_history(&state.history));
+        self.update_acceptor(context, |acceptor| acceptor.follow_donor(state));
         // What the donor has trimmed is committed, uploaded and checkpointed.
         let lsn = state.progress.start_lsn;
         if self.acceptor.end_lsn < lsn {

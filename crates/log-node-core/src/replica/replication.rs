@@ -62,6 +62,16 @@ impl Replica {
         if term == Term(0) {
             return Err(Refusal::Malformed("the history is empty".to_owned()));
         }
+        let promise = self.acceptor.promise;
+        if (promise.term, self.acceptor.history.get_term()) == (term, term)
+            && promise
+                .writer
+                .is_some_and(|writer| writer != elected.writer)
+        {
+            return Err(Refusal::Malformed(format!(
+                "another writer has announced term {term}"
+            )));
+        }
         if let Candidacy::Reopen(open_term) = elected.candidacy
             && open_term > term
         {

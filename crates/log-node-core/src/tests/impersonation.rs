@@ -50,3 +50,41 @@ fn append_needs_an_announcement_even_while_no_writer_is_attached() {
     assert!(progress.is_verified);
     assert_eq!((progress.term, progress.flush_lsn), (Term(1), Lsn(0)));
 }
+
+#[test]
+fn announcement_of_the_followed_term_under_another_id_is_refused() {
+    let mut cluster = Cluster::start();
+    let writer_session = cluster.open_writer()[0];
+    let session = cluster.open_client(NODES[0]);
+    cluster.send_request(session, assign_to_rival(build_announcement(1, 0)));
+    for (session, expected_lsn) in [(session, 0), (writer_session, 100)] {
+        cluster.send_request(session, build_append());
+        let progress = cluster.fetch_state(NODES[0], TIMELINE).progress;
+        assert_eq!(progress.flush_lsn, Lsn(expected_lsn));
+    }
+}
+
+#[test]
+fn winner_appends_on_a_replica_that_has_voted_for_the_loser_and_fetched_the_term() {
+    let mut cluster = Cluster::start();
+    let sessions = NODES.map(|node| cluster.open_client(node));
+    cluster.send_request(sessions[0], assign_to_rival(build_vote(1)));
+    for body in [build_vote(1), build_announcement(1, 0)] {
+        for &session in &sessions[1..] {
+            cluster.send_request(session, body.clone());
+        }
+    }
+    cluster.send_request(sessions[0], RequestBody::Recover(Term(1)));
+    cluster.run_millis(1000);
+    assert_eq!(
+        cluster.fetch_state(NODES[0], TIMELINE).progress.term,
+        Term(1)
+    );
+    for body in [build_announcement(1, 0), build_append()] {
+        cluster.send_request(sessions[0], body);
+    }
+    assert_eq!(
+        cluster.fetch_state(NODES[0], TIMELINE).progress.flush_lsn,
+        Lsn(100)
+    );
+}

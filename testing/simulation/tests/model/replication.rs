@@ -410,7 +410,7 @@ impl Replication {
             }
         };
         if is_accepted {
-            disk.acceptor.adopt_history(&answer.history);
+            disk.acceptor.follow_donor(&answer);
             disk.truncate_log();
             disk.copy_next_byte(&source.disk.log);
         }
