@@ -47,3 +47,23 @@ refuses both, and a tenant's second copy needs `--independent`.
 
 At a segment boundary, `ingest` had no byte to compare. It now checks the first record's `xl_prev`, as a link already did. That check accepted any
 valid record if the last segment lay wholly inside one record, so it now also refuses `xl_prev = 0`.
+
+## Only `ingest` writes
+
+One append by an ordinary client ended a PostgreSQL timeline for good, and `timeline status` could not say that a server lacks the module.
+
+| Option | Verdict |
+|---|---|
+| A field in the catalog | It needs `cluster upgrade` first, and is wrong as soon as the server loads the module. It refuses no writer. |
+| A field in `Vote` and `Elected` | Enough to refuse. But the status would forget it at each restart of a node, unless the metadata, catch-up and every compact form of a replica stored it. |
+| **A tag in the writer's id** | Replicas store and copy that id already, those of 0.5.0 too. It leaves 40 random bits, which must differ only between the candidates of one term. |
+
+No node can tell `ingest` of 0.5.0 from another writer, so the refusal begins with `cluster upgrade`. It applies only to an opening, so such an `ingest`
+that still runs continues until its next start.
+
+## A vanished `ingest`
+
+Its WAL sender held the slot for `wal_sender_timeout`: commits waited 60 s. Terminating that sender needs SQL access and a privilege, and cannot tell a
+vanished process from a healthy one. The setting is per connection, so `ingest` sets 4 s for its own. The slot then works as a lease, also between two
+processes that ingest many databases. The test showed a second fault: the old process, once it returned, waited for the slot forever, because only an append
+tells a writer that it is fenced.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use walbroker_catalog::{CatalogScope, TimelineSpec};
 use walbroker_client_core::consumer::ConsumerSettings;
 use walbroker_core::progress::{Incarnation, NodeRole};
-use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
+use walbroker_core::{Generation, Lsn, NodeId, TimelineId, WriterKind};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, CatalogQuery, RemoteStore, StoreSettings};
 
@@ -259,8 +259,18 @@ impl Client {
 
     /// Becomes the one writer of `timeline`, which fences every earlier writer.
     pub async fn open_writer(&self, timeline: TimelineId) -> Result<TimelineWriter, ClientError> {
+        self.open_writer_as(timeline, WriterKind::Generic).await
+    }
+
+    /// Like [`Self::open_writer`], for a writer of `kind`. Log nodes refuse a generic one on a
+    /// PostgreSQL timeline.
+    pub async fn open_writer_as(
+        &self,
+        timeline: TimelineId,
+        kind: WriterKind,
+    ) -> Result<TimelineWriter, ClientError> {
         self.find_timeline(timeline).await?;
-        self.writer.open_timeline(timeline).await
+        self.writer.open_timeline_as(timeline, kind).await
     }
 
     /// Ends `timeline` permanently, and returns its end: see [`LogWriter::seal_timeline`].

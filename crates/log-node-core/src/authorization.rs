@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::protocol::{Candidacy, Refusal, RequestBody, RequestTag, SessionRole};
-use walbroker_core::{NodeId, TenantId};
+use walbroker_core::{FormatLevel, NodeId, TenantId, WriterKind};
 
 use super::context::Context;
 use super::replica::Replica;
@@ -68,6 +68,17 @@ pub(super) fn authorize_request(
             && !context.trusted_tenants.contains(tenant) =>
         {
             return Err(Refusal::UntrustedTenant(tenant));
+        }
+        // One other byte would end that log for good. Until `cluster upgrade`, a generic writer may be
+        // `ingest` of version 0.5.0.
+        (_, RequestBody::Vote(vote))
+            if vote.candidacy == Candidacy::Open
+                && vote.writer.get_kind() == WriterKind::Generic
+                && replica.spec.is_postgres()
+                && context.format_level >= FormatLevel::TAGGED =>
+        {
+            let cause = "the timeline holds PostgreSQL's WAL, which only `walbroker postgres ingest` of version 0.6.0 or later may write";
+            return Err(Refusal::Malformed(cause.to_owned()));
         }
         // Any log node may coordinate the replacement of a dead one.
         (SessionRole::Peer { .. }, RequestBody::GetState) => None,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use walbroker_client::{Client, TimelineWriter};
-use walbroker_core::{Lsn, TimelineId};
+use walbroker_core::{Lsn, TimelineId, WriterKind};
 
 use crate::connection::{Connection, MessageReader, MessageWriter, STREAM_TIMEOUT};
 use crate::digests::WalDigests;
@@ -85,7 +85,9 @@ impl Ingester {
                 lineage.check_newest(timeline)?;
             }
             self.start_stream(end_lsn, SlotUse::Skip).await?;
-            self.writer = Some(self.client.open_writer(timeline).await?);
+            let has_module = !self.primary.pg_allow_missing_module;
+            let kind = WriterKind::Postgres { has_module };
+            self.writer = Some(self.client.open_writer_as(timeline, kind).await?);
         }
         let writer = self.writer.as_ref().expect("the writer was just opened");
         // An empty append finds the end, whatever became of the previous connection's last append.

@@ -65,6 +65,7 @@ impl Samples {
                 is_verified,
             },
             membership_version: MembershipVersion(epoch as u32),
+            has_writer: self.get_flag(2).then_some(self.get_flag(1)),
             catalog_version: self.get_flag(2).then_some(epoch),
             history: TermHistory::default()
                 .start_term(Term(0), start_lsn)

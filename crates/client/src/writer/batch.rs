@@ -16,7 +16,7 @@ use walbroker_client_core::writer::{
 };
 use walbroker_core::links::LinkEvent;
 use walbroker_core::protocol::{Candidacy, Refusal, Request, RequestBody, Response, SessionRole};
-use walbroker_core::{Lsn, Term, TimelineId, WriterId};
+use walbroker_core::{Lsn, Term, TimelineId, WriterId, WriterKind};
 use walbroker_proto::log::BatchItem;
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::{CatalogClient, StoreError};
@@ -40,7 +40,7 @@ const ROLE: SessionRole = SessionRole::Client { tenant: None };
 
 #[derive(Clone, Copy)]
 enum ElectionKind {
-    Open,
+    Open(WriterKind),
     Seal,
 }
 
@@ -137,7 +137,16 @@ impl BatchWriter {
     /// Starts an election that fences every earlier writer, and ends in `Opened` or `Failed`. It
     /// has no timeout: see [`Self::get_replica_errors`].
     pub fn open_timeline(&mut self, timeline: TimelineId) -> Result<(), ClientError> {
-        self.request_election(timeline, ElectionKind::Open)
+        self.open_timeline_as(timeline, WriterKind::Generic)
+    }
+
+    /// Like [`Self::open_timeline`], for a writer of `kind`.
+    pub fn open_timeline_as(
+        &mut self,
+        timeline: TimelineId,
+        kind: WriterKind,
+    ) -> Result<(), ClientError> {
+        self.request_election(timeline, ElectionKind::Open(kind))
     }
 
     /// Like [`Self::open_timeline`], but ends the timeline permanently at the LSN of `Opened`.
@@ -185,10 +194,13 @@ impl BatchWriter {
     }
 
     fn start_election(&mut self, spec: &TimelineSpec, kind: ElectionKind) {
-        let (now, id) = (self.clock.now(), WriterId(rand::random()));
+        let (now, random) = (self.clock.now(), rand::random());
         match kind {
-            ElectionKind::Open => self.writer.open_timeline(now, spec, id, Candidacy::Open),
-            ElectionKind::Seal => self.writer.seal_timeline(now, spec, id),
+            ElectionKind::Open(kind) => {
+                let id = WriterId::with_kind(kind, random);
+                self.writer.open_timeline(now, spec, id, Candidacy::Open)
+            }
+            ElectionKind::Seal => self.writer.seal_timeline(now, spec, WriterId(random)),
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
-use walbroker_core::{Lsn, Term, TimelineId};
+use walbroker_core::{Lsn, Term, TimelineId, WriterKind};
 
 use super::task::{Command, Opening, PendingAppend, WriterStatus, WriterTask};
 use super::{BatchWriter, RoutedWriter};
@@ -35,7 +35,16 @@ impl LogWriter {
 
     /// Becomes the one writer of `timeline`, which fences every earlier writer.
     pub async fn open_timeline(&self, timeline: TimelineId) -> Result<TimelineWriter, ClientError> {
-        self.win_election(timeline, Command::Open).await
+        self.open_timeline_as(timeline, WriterKind::Generic).await
+    }
+
+    pub(crate) async fn open_timeline_as(
+        &self,
+        timeline: TimelineId,
+        kind: WriterKind,
+    ) -> Result<TimelineWriter, ClientError> {
+        self.win_election(timeline, |opening| Command::Open(opening, kind))
+            .await
     }
 
     /// Ends `timeline` permanently, and returns its end, which covers every acknowledged append.
@@ -50,7 +59,7 @@ impl LogWriter {
     async fn win_election(
         &self,
         timeline: TimelineId,
-        build_command: fn(Opening) -> Command,
+        build_command: impl FnOnce(Opening) -> Command,
     ) -> Result<TimelineWriter, ClientError> {
         let opening = Opening {
             timeline,

@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 use walbroker_client_core::writer::WriterEvent;
 use walbroker_core::protocol::Refusal;
-use walbroker_core::{Lsn, Term, TimelineId};
+use walbroker_core::{Lsn, Term, TimelineId, WriterKind};
 
 use super::RoutedWriter;
 use crate::ClientError;
@@ -61,7 +61,7 @@ pub(super) struct PendingAppend {
 }
 
 pub(super) enum Command {
-    Open(Opening),
+    Open(Opening, WriterKind),
     Seal(Opening),
     Append(PendingAppend),
     ExplainTimeout(TimelineId, oneshot::Sender<ClientError>),
@@ -123,7 +123,7 @@ impl WriterTask {
             opening.record_failure(ClientError::Closed);
         }
         for command in self.seals.values().flatten() {
-            if let Command::Open(opening) | Command::Seal(opening) = command {
+            if let Command::Open(opening, _) | Command::Seal(opening) = command {
                 opening.record_failure(ClientError::Closed);
             }
         }
@@ -132,16 +132,23 @@ impl WriterTask {
 
     /// Returns false if the task must end.
     fn execute_command(&mut self, command: Command) -> bool {
-        if let Command::Open(opening) | Command::Seal(opening) = &command
+        if let Command::Open(opening, _) | Command::Seal(opening) = &command
             && let Some(commands) = self.seals.get_mut(&opening.timeline)
         {
             commands.push(command);
             return true;
         }
         match command {
-            Command::Open(opening) | Command::Seal(opening) | Command::CloseTimeline(opening)
+            Command::Open(opening, _)
+            | Command::Seal(opening)
+            | Command::CloseTimeline(opening)
                 if opening.status.borrow().failure.is_some() => {}
-            Command::Open(opening) => self.start_election(opening, RoutedWriter::open_timeline),
+            Command::Open(opening, WriterKind::Generic) => {
+                self.start_election(opening, RoutedWriter::open_timeline)
+            }
+            Command::Open(opening, kind) => self.start_election(opening, |writer, timeline| {
+                writer.get_direct_writer().open_timeline_as(timeline, kind)
+            }),
             Command::Seal(opening) => {
                 self.start_election(opening.clone(), |writer, timeline| {
                     writer.get_direct_writer().seal_timeline(timeline)
@@ -175,7 +182,7 @@ impl WriterTask {
     fn start_election(
         &mut self,
         opening: Opening,
-        start: fn(&mut RoutedWriter, TimelineId) -> Result<(), ClientError>,
+        start: impl FnOnce(&mut RoutedWriter, TimelineId) -> Result<(), ClientError>,
     ) {
         let timeline = opening.timeline;
         if let Err(error) = start(&mut self.writer, timeline) {

@@ -91,10 +91,11 @@ pub enum ReplyBody {
 }
 
 impl ReplyBody {
-    /// Replaces the ids of other writers by zero, because an id permits appending in its term.
+    /// Hides the ids of other writers, because an id permits appending in its term.
     pub fn hide_writer_ids(&mut self) {
-        let hide_id =
-            |promise: &mut TermPromise| promise.writer = promise.writer.and(Some(WriterId(0)));
+        let hide_id = |promise: &mut TermPromise| {
+            promise.writer = promise.writer.map(WriterId::hide_random_bits)
+        };
         match self {
             Self::State(state) => {
                 hide_id(&mut state.promise);
@@ -154,6 +155,9 @@ pub struct ReplicaState {
     pub is_streaming: bool,
     /// Whether a candidate or writer has used the replica within the tail recovery timeout.
     pub is_writer_active: bool,
+    /// Whether the session of the current term's writer is open, however idle. `None` if unknown.
+    #[serde(skip)]
+    pub has_writer: Option<bool>,
     pub alarm: Option<Alarm>,
     /// The unverified replica has a damaged or new disk without any byte, and no verified peer has answered it.
     #[serde(skip)]

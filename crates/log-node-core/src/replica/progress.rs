@@ -2,7 +2,7 @@
 
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
-use walbroker_core::protocol::{ReplicaState, ReplyBody};
+use walbroker_core::protocol::{ReplicaState, ReplyBody, SessionRole};
 use walbroker_core::{Instant, NodeId};
 
 use super::Replica;
@@ -30,6 +30,13 @@ impl Replica {
         );
     }
 
+    fn has_writer(&self, context: &Context) -> bool {
+        let session = self
+            .writer_session
+            .and_then(|id| context.sessions.get_session(id));
+        session.is_some_and(|session| matches!(session.role, SessionRole::Client { .. }))
+    }
+
     pub(super) fn build_state(&self, context: &Context) -> ReplicaState {
         ReplicaState {
             progress: self.build_progress(),
@@ -46,6 +53,7 @@ impl Replica {
             },
             catalog_version: matches!(self.spec.consumer, ConsumerSpec::External(_))
                 .then_some(context.catalog_version.0),
+            has_writer: Some(self.has_writer(context)),
             is_streaming: self.streams.is_leased(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,

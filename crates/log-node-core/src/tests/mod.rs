@@ -12,6 +12,7 @@ mod hung_store;
 mod impersonation;
 mod lost_commits;
 mod lost_disks;
+mod postgres_writers;
 mod previous_disks;
 mod read_pipelining;
 mod silent_writer;

@@ -7,6 +7,7 @@ use walbroker_core::protocol::*;
 use walbroker_core::{Lsn, MembershipVersion, TenantId, Term};
 
 use super::fixture::*;
+use super::postgres_writers::create_postgres_timeline;
 use crate::{TenantLimits, TrustedTenants};
 
 const TENANT: Option<TenantId> = Some(TenantId(0));
@@ -56,21 +57,10 @@ fn heartbeats_give_no_load_to_a_tenant() {
 fn only_an_administrator_seals_a_postgres_timeline() {
     let mut cluster = Cluster::start();
     cluster.nodes[0].set_trusted_tenants(TrustedTenants::All);
-    let mut spec = *cluster.catalog.get_timeline(TIMELINE).unwrap();
-    spec.id = walbroker_core::TimelineId {
-        high: 1 << 62,
-        low: 1 << 32,
-    };
-    spec.consumer = walbroker_catalog::ConsumerSpec::NONE;
-    spec.start_lsn = Lsn(spec.segment_size.to_bytes());
-    assert!(spec.is_postgres());
-    let change = walbroker_catalog::Change::CreateTimeline(spec);
-    cluster.catalog.apply_changes([change]).unwrap();
-    cluster.deliver_catalog(&NODES);
-    cluster.run_millis(100);
+    let timeline = create_postgres_timeline(&mut cluster);
     for tenant in [TENANT, None] {
         let session = cluster.open_session(NODES[0], SessionRole::Client { tenant });
-        cluster.send_timeline_request(session, spec.id, build_seal_vote());
+        cluster.send_timeline_request(session, timeline, build_seal_vote());
         let is_granted = matches!(cluster.take_replies(session)[..], [ReplyBody::Voted(_)]);
         assert_eq!(is_granted, tenant.is_none());
     }

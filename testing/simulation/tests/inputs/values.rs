@@ -131,7 +131,7 @@ generate_structs! {
     Report { timeline, node, role, progress }
     ReplicaState {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn, stream_epoch,
-        is_streaming, is_writer_active, alarm, grant_remaining_millis, exclusion, takeover,
+        is_streaming, is_writer_active, has_writer, alarm, grant_remaining_millis, exclusion, takeover,
         external_consumer,  catalog_version, opened_term, is_empty_after_loss
     }
     Exclusion { node, generation, partner }

@@ -219,6 +219,7 @@ impl Replica {
             external_consumer: None,
             is_streaming: false,
             is_writer_active: false,
+            has_writer: None,
             grant_remaining_millis: None,
             exclusion: None,
             takeover: None,

@@ -4,6 +4,7 @@ mod catalog;
 mod data;
 mod diagnosis;
 mod holds;
+mod postgres_writer;
 mod repair;
 mod status;
 mod top;

@@ -12,6 +12,7 @@ use walbroker_health::{Blockers, Finding, HealthState, ReplicaHealth};
 
 use super::TimelineArguments;
 use super::diagnosis::{ReplicaStatus, TimelineDiagnosis, inspect_timeline};
+use super::postgres_writer::PostgresWriter;
 use crate::brokers::BrokerAddresses;
 use crate::health::{CheckArguments, format_findings, format_state};
 use crate::output::{format_optional, format_table, list_positions};
@@ -44,6 +45,7 @@ struct TimelineStatus {
     consumer_node: Option<NodeId>,
     applied_lsn: Option<Lsn>,
     holds: Vec<Hold>,
+    ingest: Option<PostgresWriter>,
     /// Whether a replica did not answer.
     is_incomplete: bool,
     replicas: Vec<ReplicaStatus>,
@@ -64,9 +66,16 @@ pub(super) async fn print_status(arguments: Arguments) -> anyhow::Result<()> {
     let TimelineDiagnosis {
         replicas,
         applied_lsn,
-        health,
+        mut health,
     } = inspect_timeline(&client, &spec, &BrokerAddresses { brokers }, node_timeout).await;
     let catalog = client.get_catalog_client().get_catalog();
+    let ingest = PostgresWriter::from_replicas(&spec, &replicas);
+    if let Some(blocker) = ingest
+        .as_ref()
+        .and_then(PostgresWriter::find_commit_blocker)
+    {
+        health.blockers.commits = format!("{blocker}; otherwise {}", health.blockers.commits);
+    }
     let status = TimelineStatus {
         spec,
         health: health.diagnosis.state,
@@ -79,6 +88,7 @@ pub(super) async fn print_status(arguments: Arguments) -> anyhow::Result<()> {
         consumer_node: catalog.get_consumer_node(spec.consumer),
         applied_lsn,
         holds: catalog.list_holds(spec.id),
+        ingest,
         is_incomplete: replicas.iter().any(|replica| replica.state.is_none()),
         replicas,
         replica_health: health.replicas,
@@ -139,6 +149,9 @@ fn format_status(status: &TimelineStatus) -> String {
         format!("upload:     {}", status.blockers.upload),
         format!("streaming:  {}", status.blockers.streaming),
     ];
+    if let Some(ingest) = &status.ingest {
+        lines.push(format!("ingest:     {}", ingest.format_summary()));
+    }
     if status.is_incomplete {
         lines.push("warning: the view is incomplete, because a replica did not answer".into());
     }

@@ -8,7 +8,7 @@ use std::process::Command;
 use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
 use walbroker_core::progress::Progress;
-use walbroker_core::{Lsn, NodeId, SegmentIndex};
+use walbroker_core::{Lsn, NodeId, SegmentIndex, WriterKind};
 use walbroker_harness::postgres::{LocalPostgres, PASSWORD, read_output};
 use walbroker_local_cluster::{ChildProcess, ClusterSettings, NodeName, Signal};
 use walbroker_postgres::format_lsn;
@@ -17,6 +17,9 @@ use walbroker_remote_store::keys::format_segment_key;
 use crate::support::{BINARY, TIMEOUT, TestCluster, wait_until};
 
 pub(super) const SEGMENT_BYTES: u64 = 1 << 20;
+
+/// The kind of a test's writer that stands in for `ingest`.
+pub(super) const WAL_WRITER: WriterKind = WriterKind::Postgres { has_module: false };
 
 pub(super) const MISSING_MODULE_VARIABLE: &str = "WALBROKER_PG_ALLOW_MISSING_MODULE";
 

@@ -23,6 +23,7 @@ mod slots;
 mod standbys;
 mod streaming;
 mod unlinked;
+mod writers;
 
 use std::fs;
 
@@ -435,7 +436,7 @@ async fn restore_reports_a_missing_file_only_beyond_the_end_of_the_log() {
         .await
         .unwrap()[0];
     client
-        .open_writer(spec.id)
+        .open_writer_as(spec.id, WAL_WRITER)
         .await
         .unwrap()
         .append("record")

@@ -135,7 +135,10 @@ impl Fixture {
     pub(super) async fn crash_primary_at(&mut self, end_lsn: Lsn) {
         self.primary.stop_server(Signal::QUIT).await.unwrap();
         let client = self.cluster.connect_client().await;
-        let writer = client.open_writer(self.spec.id).await.unwrap();
+        let writer = client
+            .open_writer_as(self.spec.id, WAL_WRITER)
+            .await
+            .unwrap();
         let mut lsn = writer.append("").await.unwrap();
         assert!(lsn <= end_lsn);
         let mut index = lsn.0 / SEGMENT_BYTES;

@@ -7,6 +7,7 @@ use walbroker_catalog::{ConsumerSpec, TimelineRequest};
 use walbroker_client::{Client, TimelineWriter};
 use walbroker_core::{Lsn, NodeId, TimelineId};
 
+use super::fixture::WAL_WRITER;
 use super::fixture::{SEGMENT_BYTES, format_file_name};
 use crate::support::{TestCluster, wait_until};
 
@@ -38,7 +39,7 @@ async fn start_cluster(log: &[u8]) -> (TestCluster, Client, TimelineWriter) {
         .create_timelines(&[request])
         .await
         .unwrap();
-    let writer = client.open_writer(TIMELINE).await.unwrap();
+    let writer = client.open_writer_as(TIMELINE, WAL_WRITER).await.unwrap();
     for chunk in log.chunks(SEGMENT_LENGTH) {
         writer.append(chunk.to_vec()).await.unwrap();
     }

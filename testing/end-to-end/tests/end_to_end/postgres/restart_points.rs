@@ -22,7 +22,11 @@ async fn end_timeline_with_edited_wal(
 ) -> String {
     fixture.ingest.kill_process().unwrap();
     let switch_lsn = query_lsn(&fixture.primary, "pg_switch_wal()").await;
-    let writer = fixture.client.open_writer(fixture.spec.id).await.unwrap();
+    let writer = fixture
+        .client
+        .open_writer_as(fixture.spec.id, WAL_WRITER)
+        .await
+        .unwrap();
     let mut lsn = writer.append("").await.unwrap();
     while lsn < switch_lsn {
         let path = format!("pg_wal/{}", format_file_name(lsn.0 / SEGMENT_BYTES));

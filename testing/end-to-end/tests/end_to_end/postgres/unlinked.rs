@@ -34,7 +34,12 @@ async fn failover_to_the_standby_of_an_unlinked_server_fences_that_server() {
     fixture.insert_rows(1).await;
 
     let skipped = fixture.spec.id.with_postgres_timeline(2);
-    let error = fixture.client.open_writer(skipped).await.err().unwrap();
+    let error = fixture
+        .client
+        .open_writer_as(skipped, WAL_WRITER)
+        .await
+        .err()
+        .unwrap();
     assert!(error.to_string().contains("is sealed"), "{error}");
     let arguments = ["ingest", &skipped.to_string()];
     let command = build_primary_command(&fixture.cluster, &unlinked, &arguments);
@@ -94,7 +99,11 @@ async fn server_does_not_adopt_a_timeline_that_it_cannot_be_compared_with() {
     let sql = "SELECT pg_walfile_name(pg_switch_wal())";
     let name = second.run_query(sql).await.unwrap();
     let segment = std::fs::read(second.data_directory.join("pg_wal").join(name)).unwrap();
-    let writer = fixture.client.open_writer(fixture.spec.id).await.unwrap();
+    let writer = fixture
+        .client
+        .open_writer_as(fixture.spec.id, WAL_WRITER)
+        .await
+        .unwrap();
     writer.append(segment).await.unwrap();
     first
         .run_query("SELECT pg_switch_wal(); CHECKPOINT")
@@ -183,7 +192,11 @@ async fn start_standby_with_equal_record_positions(fixture: &mut Fixture) -> Loc
     complete_recovery(&mut unlinked).await;
     fixture.run_failover(&linked).await;
     insert_local_rows(&linked, 1).await;
-    let writer = fixture.client.open_writer(fixture.spec.id).await.unwrap();
+    let writer = fixture
+        .client
+        .open_writer_as(fixture.spec.id, WAL_WRITER)
+        .await
+        .unwrap();
     wait_until("both servers end a segment at one offset", async || {
         let position = switch_wal_at_fixed_offset(&linked).await;
         let (name, _) = position.split_once('|').unwrap();
@@ -214,7 +227,7 @@ async fn failover_refuses_a_standby_that_has_removed_the_last_segment() {
         .cluster
         .connect_client()
         .await
-        .open_writer(fixture.spec.id)
+        .open_writer_as(fixture.spec.id, WAL_WRITER)
         .await
         .unwrap();
 }
