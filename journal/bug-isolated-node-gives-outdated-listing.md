@@ -23,3 +23,8 @@ settles it, because any two others can commit a change. `known_issue_listing_fro
 **A lead, judged only from the source.** The comparison checks the cluster id and the version, not the history, so a client can move to a node
 with a forked catalog and a higher version. Any reconnection can choose that node too. The fork itself needs nodes that have applied
 [a copy's batches](bug-shared-bucket-copy-catalog.md), which is a known issue. A lone node's unverified batches do not count in the version that it reports.
+
+**Ended in 0.6.0.** That argument confuses connecting with listing. `connect` must succeed in both runs, but a listing may fail in both. `timeline list` and
+`node list` now ask for the latest version, which a node confirms in its store, and otherwise fail. `--allow-stale` gives the old behaviour. The price is
+that flag in every store outage. A program's listing is `look_up_all_timelines`, which already failed there: `get_catalog` is a copy that follows, and cannot return
+an error without breaking every program. The test is `listing_through_isolated_nodes_is_current_or_fails`.

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use anyhow::anyhow;
 use walbroker_catalog::Catalog;
 use walbroker_client::{Client, ClientSettings};
-use walbroker_remote_store::CatalogClient;
+use walbroker_remote_store::{CatalogClient, StoreError};
 
 /// Opens the catalog with every timeline that the caller may see.
 pub(crate) async fn open_catalog(settings: &ClientSettings) -> anyhow::Result<CatalogClient> {
@@ -15,8 +16,49 @@ pub(crate) async fn open_catalog(settings: &ClientSettings) -> anyhow::Result<Ca
     Ok(catalog)
 }
 
-/// Like [`open_catalog`], for a command that only prints it. It warns of one that may be wrong.
+#[derive(clap::Args)]
+pub(crate) struct ListingArguments {
+    /// Accept a listing that may be outdated, as during an outage of the object store
+    #[arg(long)]
+    allow_stale: bool,
+    #[command(flatten)]
+    client: ClientSettings,
+}
+
+impl ListingArguments {
+    /// Does [`read_catalog`], unless the arguments permit an outdated listing.
+    pub(crate) async fn read_catalog(&self) -> anyhow::Result<Arc<Catalog>> {
+        if self.allow_stale {
+            return read_stale_catalog(&self.client).await;
+        }
+        read_catalog(&self.client)
+            .await
+            .map_err(|error| match error.downcast_ref() {
+                Some(StoreError::CatalogUnavailable(_)) => {
+                    anyhow!("{error}. To accept a listing that may be outdated, pass --allow-stale")
+                }
+                _ => error,
+            })
+    }
+}
+
+/// Returns a catalog with every change that was committed before the call. With `settings.offline`,
+/// the store alone may decide that.
 pub(crate) async fn read_catalog(settings: &ClientSettings) -> anyhow::Result<Arc<Catalog>> {
+    if settings.offline {
+        return read_stale_catalog(settings).await;
+    }
+    let client = Client::connect_without_listing(settings).await?;
+    let catalog = client.get_catalog_client();
+    // The store of a new cluster has answered, and there is no node to ask.
+    if catalog.get_catalog().iter_nodes().next().is_none() {
+        return Ok(catalog.get_catalog());
+    }
+    Ok(catalog.look_up_all_timelines().await?)
+}
+
+/// Warns of a catalog that may be outdated.
+async fn read_stale_catalog(settings: &ClientSettings) -> anyhow::Result<Arc<Catalog>> {
     let (client, cause) = Client::connect_for_listing(settings).await?;
     let catalog = client.get_catalog_client();
     if let Some(cause) = cause {

@@ -13,7 +13,7 @@ use walbroker_core::{NodeId, RackKey};
 use walbroker_proto::Transport;
 use walbroker_remote_store::CatalogClient;
 
-use crate::catalog::{open_catalog, read_catalog};
+use crate::catalog::{ListingArguments, open_catalog};
 use crate::output::{OutputArguments, format_optional, format_role, format_table};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,7 +21,12 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(clap::Subcommand)]
 pub(crate) enum NodeCommand {
     /// List the nodes in the catalog
-    List(CatalogArguments),
+    List {
+        #[command(flatten)]
+        listing: ListingArguments,
+        #[command(flatten)]
+        output: OutputArguments,
+    },
     /// Move all replicas or shards away from nodes, alive or dead. Repeat it to resume
     Drain(DrainArguments),
     /// Drain nodes, then retire their ids permanently. Repeat it to resume
@@ -102,8 +107,8 @@ struct NodeRow<'a> {
 
 pub(crate) async fn run_node_command(command: NodeCommand) -> anyhow::Result<()> {
     match command {
-        NodeCommand::List(arguments) => {
-            print_nodes(&*read_catalog(&arguments.client).await?, arguments.output)
+        NodeCommand::List { listing, output } => {
+            print_nodes(&*listing.read_catalog().await?, output)
         }
         NodeCommand::Activate { selection, catalog } => {
             Transport::new(&catalog.client.transport)?.require_administrator()?;

@@ -11,7 +11,7 @@ use walbroker_client::ClientSettings;
 use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
 use walbroker_remote_store::MAX_CHANGES_PER_COMMIT;
 
-use crate::catalog::{open_catalog_as_administrator, read_catalog};
+use crate::catalog::{ListingArguments, open_catalog_as_administrator};
 use crate::output::{OutputArguments, format_optional, format_table};
 
 #[derive(clap::Args)]
@@ -59,7 +59,7 @@ pub(crate) struct ListArguments {
     #[arg(long, value_name = "ID")]
     node: Option<NodeId>,
     #[command(flatten)]
-    client: ClientSettings,
+    listing: ListingArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -174,7 +174,7 @@ pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Resu
 }
 
 pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<()> {
-    let catalog = read_catalog(&arguments.client).await?;
+    let catalog = arguments.listing.read_catalog().await?;
     if let Some(node) = arguments.node {
         ensure!(
             catalog.get_node(node).is_some(),

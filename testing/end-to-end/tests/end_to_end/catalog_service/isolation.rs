@@ -77,10 +77,10 @@ async fn listing_has_the_version_of_other_nodes_even_during_a_store_outage() {
     }
 }
 
-/// Returns the standard output and standard error of `timeline list` through `node`.
+/// Returns the standard output and standard error of `timeline list --allow-stale` through `node`.
 async fn list_timelines(fixture: &Fixture, node: NodeName) -> [String; 2] {
     let address = fixture.cluster.get_node(node).address.to_string();
-    let arguments = ["timeline", "list", "--nodes", &address];
+    let arguments = ["timeline", "list", "--allow-stale", "--nodes", &address];
     let command = build_command(fixture.cluster.get_directory(), &arguments);
     let output = collect_output(command, b"").await;
     assert!(output.status.success(), "{output:?}");
@@ -95,7 +95,7 @@ fn kill_connected_nodes(fixture: &mut Fixture) {
 }
 
 #[tokio::test]
-async fn listing_warns_only_if_its_node_cannot_read_the_store() {
+async fn stale_listing_warns_only_if_its_node_cannot_read_the_store() {
     let (mut fixture, settings) = start_isolated_nodes().await;
     wait_until("a node with the store causes no warning", async || {
         list_timelines(&fixture, NodeName::LogNode(NodeId(1))).await[1].is_empty()
@@ -109,13 +109,31 @@ async fn listing_warns_only_if_its_node_cannot_read_the_store() {
 }
 
 #[tokio::test]
-async fn known_issue_listing_from_isolated_nodes_is_outdated() {
-    let (mut fixture, _) = start_isolated_nodes().await;
-    let timeline = create_timeline(&fixture).await;
-    kill_connected_nodes(&mut fixture);
-    let [listing, _] = list_timelines(&fixture, ISOLATED_NODES[0]).await;
-    assert!(
-        !listing.contains(&timeline.to_string()),
-        "known issue no longer shows: the listing is current; remove it from docs/known-issues.md and invert this test"
+async fn listing_through_isolated_nodes_is_current_or_fails() {
+    let (mut fixture, mut settings) = start_isolated_nodes().await;
+    let timeline = create_timeline(&fixture).await.to_string();
+    let (directory, address) = (
+        fixture.cluster.get_directory().to_owned(),
+        settings.nodes[0].clone(),
     );
+    let build_listing = |subject, timeout| {
+        build_command(&directory, &[subject, "list", "--nodes", &address, timeout])
+    };
+    let listing = expect_success(build_listing("timeline", "--timeout=90s"), b"").await;
+    assert!(String::from_utf8(listing).unwrap().contains(&timeline));
+
+    kill_connected_nodes(&mut fixture);
+    for subject in ["timeline", "node"] {
+        expect_failure(
+            build_listing(subject, "--timeout=10s"),
+            "pass --allow-stale",
+        )
+        .await;
+    }
+    let [listing, warning] = list_timelines(&fixture, ISOLATED_NODES[0]).await;
+    assert!(!listing.contains(&timeline) && warning.contains("may be outdated"));
+    settings.timeout = ClientSettings::DEFAULT_TIMEOUT;
+    let client = Client::connect(&settings).await.unwrap();
+    let result = client.get_catalog_client().look_up_all_timelines().await;
+    assert!(result.is_err_and(|error| error.is_transient()));
 }

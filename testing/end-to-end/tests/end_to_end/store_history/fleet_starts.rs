@@ -110,7 +110,8 @@ async fn status_through_a_lone_node_shows_its_outdated_catalog_with_a_warning() 
 
 #[tokio::test]
 async fn lone_node_lists_the_timelines_of_its_store_and_reports_the_unverified_batch() {
-    let (mut cluster, command) = build_lone_node_command(&["timeline", "list", "--json"]).await;
+    let (mut cluster, command) =
+        build_lone_node_command(&["timeline", "list", "--json", "--allow-stale"]).await;
     let listing = expect_warning(command, "the object store of one node").await;
     let timelines: Vec<serde_json::Value> = serde_json::from_str(&listing).unwrap();
     assert_eq!(timelines.len(), 2);
