@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 use walbroker_catalog::Proposal;
 use walbroker_core::FormatLevel;
 use walbroker_proto::v1::{ChangeCatalogRequest, ChangeCatalogResponse};
 use walbroker_remote_store::{CatalogFollower, CommitOutcome, StoreError, encode_batch_for_reader};
 
+use super::parts::split_change_response;
 use super::{CatalogService, ResponseStream};
 
 /// The limit on the changes that wait at one node.
@@ -51,13 +52,15 @@ impl CatalogService {
         let result = async move {
             let _permit = permit;
             let outcome = commit_proposal(&follower, &proposal, route).await;
-            Ok(create_response(
+            Ok::<_, Status>(create_response(
                 &outcome.map_err(convert_error)?,
                 &proposal,
                 route,
             ))
         };
-        Ok(stream::once(result).boxed())
+        let parts = stream::once(result)
+            .map_ok(|response| stream::iter(split_change_response(response).map(Ok)));
+        Ok(parts.try_flatten().boxed())
     }
 }
 

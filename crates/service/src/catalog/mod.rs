@@ -2,6 +2,7 @@
 
 mod changes;
 mod encoder;
+mod parts;
 mod watch;
 
 use std::sync::Arc;

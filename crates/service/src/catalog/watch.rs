@@ -19,6 +19,7 @@ use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
 use walbroker_remote_store::{CatalogFollower, MAX_INLINE_TIMELINES, StoreError, run_work};
 
 use super::encoder::{UpdateEncoder, UpdateRequest};
+use super::parts::{Parts, split_update};
 use super::{CatalogService, ResponseStream};
 
 /// The limits on the watches of one node, in all and for one tenant.
@@ -34,8 +35,6 @@ const SELECTED_TIMELINE_BYTES: usize = 32;
 const UNSENT_TIMELINE_BYTES: usize = 128;
 /// A larger update counts as this size, so that it does not take the budget of other accounts.
 const MAX_UPDATE_RESERVATION_BYTES: usize = 8 << 20;
-/// A gRPC stream keeps a buffer of the size of its largest message until it ends.
-const MAX_BATCH_PREFIX_BYTES: usize = 32 << 10;
 const MEMORY_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// What the watches of one tenant share.
@@ -98,7 +97,7 @@ impl CatalogService {
             use_stored_format: None,
             max_format_level: FormatLevel::default(),
             accepts_batch_prefixes: false,
-            unsent_update: None,
+            unsent_parts: Box::new(std::iter::empty()),
             received: Progress::default(),
             confirmation: None,
             template: CatalogUpdate::default(),
@@ -146,8 +145,8 @@ struct Watch {
     use_stored_format: Option<bool>,
     max_format_level: FormatLevel,
     accepts_batch_prefixes: bool,
-    /// An update without the prefix of its batch that has been sent.
-    unsent_update: Option<CatalogUpdate>,
+    /// Of the last update.
+    unsent_parts: Parts<CatalogUpdate>,
     received: Progress,
     confirmation: Option<Confirmation>,
     /// The fields that every update repeats.
@@ -158,24 +157,16 @@ struct Watch {
 
 impl Watch {
     async fn wait_for_message(&mut self) -> Result<CatalogUpdate, Status> {
-        let mut update = match self.unsent_update.take() {
-            Some(update) => {
-                // The thread also serves the writers' connections.
-                tokio::task::yield_now().await;
-                update
-            }
-            None => self.wait_for_update().await?,
-        };
-        if !self.accepts_batch_prefixes || update.batch.len() <= MAX_BATCH_PREFIX_BYTES {
-            return Ok(update);
+        if let Some(part) = self.unsent_parts.next() {
+            // The thread also serves the writers' connections.
+            tokio::task::yield_now().await;
+            return Ok(part);
         }
-        let batch = update.batch.split_to(MAX_BATCH_PREFIX_BYTES);
-        self.unsent_update = Some(update);
-        Ok(CatalogUpdate {
-            batch,
-            is_batch_prefix: true,
-            ..CatalogUpdate::default()
-        })
+        // The exhausted parts still hold their buffers.
+        self.unsent_parts = Box::new(std::iter::empty());
+        self.unsent_parts =
+            split_update(self.wait_for_update().await?, self.accepts_batch_prefixes);
+        Ok(self.unsent_parts.next().expect("an update has a part"))
     }
 
     async fn wait_for_update(&mut self) -> Result<CatalogUpdate, Status> {

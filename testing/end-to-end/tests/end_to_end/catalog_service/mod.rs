@@ -414,6 +414,64 @@ async fn tenant_cannot_make_a_node_decode_or_hold_much() {
 }
 
 #[tokio::test]
+async fn client_with_the_default_size_limit_receives_a_large_creation_and_listing() {
+    const TIMELINE_COUNT: u128 = 100_000;
+    let fixture = Fixture::start(|settings| settings.page_server_count = 0).await;
+    let address = &fixture.cluster.get_log_node_addresses()[0];
+    let catalog = fixture
+        .cluster
+        .connect_client()
+        .await
+        .get_catalog_client()
+        .get_catalog();
+    let mut grpc = create_grpc_client(&fixture, Identity::Admin, address);
+    let expected = Vec::from_iter((1..=TIMELINE_COUNT).map(|id| TimelineId::from(id).to_string()));
+    let create_timeline = |id: &String| TimelineCreation {
+        id: id.clone(),
+        external_consumer: Some(u32::MAX),
+        ..Default::default()
+    };
+    let request = ChangeCatalogRequest {
+        request_id: "1".repeat(32),
+        base_version: catalog.get_version().0,
+        creations: expected.iter().map(create_timeline).collect(),
+        ..Default::default()
+    };
+    let responses = grpc.change_catalog(request).await.unwrap().into_inner();
+    let timelines = responses.flat_map(|response| stream::iter(response.unwrap().timelines));
+    assert!(
+        timelines
+            .map(|timeline| timeline.id)
+            .collect::<Vec<_>>()
+            .await
+            == expected
+    );
+
+    let request = WatchCatalogRequest {
+        sequence: 1,
+        all_timelines: true,
+        ..Default::default()
+    };
+    let mut updates = grpc
+        .watch_catalog(stream::iter([request]))
+        .await
+        .unwrap()
+        .into_inner();
+    let (mut ids, mut node_count) = (Vec::new(), 0);
+    loop {
+        let update = updates.message().await.unwrap().unwrap();
+        ids.extend(update.timelines.into_iter().map(|timeline| timeline.id));
+        node_count += update.nodes.len();
+        assert_eq!(update.is_incomplete, update.answered_sequence == 0);
+        if !update.is_incomplete {
+            break;
+        }
+    }
+    ids.sort();
+    assert!(ids == expected && node_count == catalog.iter_nodes().count());
+}
+
+#[tokio::test]
 async fn large_listing_arrives_in_small_messages_and_each_client_then_follows_changes() {
     const TIMELINE_COUNT: usize = 5000;
     let fixture = Fixture::start(|_| {}).await;
