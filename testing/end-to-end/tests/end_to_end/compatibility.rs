@@ -14,11 +14,12 @@ use walbroker_catalog::{CatalogScope, ConsumerSpec, NodeRegistration, TimelineRe
 use walbroker_client::{Client, PageReader, TimelineWriter};
 use walbroker_core::progress::Progress;
 use walbroker_core::{CatalogVersion, FormatLevel, Lsn, NodeId, TimelineId};
+use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
 use walbroker_local_cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_page_core::{PAGE_SIZE, Record};
 use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError, StoreSettings};
 
-use crate::support::{TIMEOUT, TestCluster, expect_success, wait_until};
+use crate::support::{TIMEOUT, TestCluster, create_timelines, expect_success, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const LOG_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -127,16 +128,50 @@ async fn restored_store_is_recovered_from_disks_that_only_the_previous_release_h
     let restored = open_stored_catalog(&cluster).await.get_catalog();
     assert!(restored.get_timeline(2.into()).is_none());
 
-    for node in LOG_NODES.repeat(2) {
-        let mut command = cluster.get_node(NodeName::LogNode(node)).build_command();
-        command.arg("--recover-store");
-        expect_success(command, b"").await;
-    }
+    recover_store(&cluster).await;
     register_addresses(&cluster).await;
     cluster.start_nodes().await.unwrap();
     let client = cluster.connect_client().await;
     for spec in catalog.iter_timelines() {
         verify_timeline(&client, &directory, spec.id).await;
+    }
+}
+
+#[tokio::test]
+async fn backup_from_before_the_format_upgrade_is_recovered_at_the_level_of_the_disks() {
+    let (mut cluster, directory) = create_cluster().await;
+    let (store, backup) = (directory.join("store"), directory.join("backup"));
+    fs::remove_dir_all(&store).unwrap();
+    let archive = format!("{FIXTURE_DIRECTORY}/0.5.0.tar.gz");
+    run_tar(&directory, &["-xzf", &archive]).await;
+    register_addresses(&cluster).await;
+    snapshot_directory(&store, &backup).unwrap();
+    cluster.start_nodes().await.unwrap();
+    cluster.run_command(&["cluster", "upgrade"]).await;
+    let client = cluster.connect_client().await;
+    let created_timeline = create_timelines(&client, 1, SEGMENT_BYTES).await[0].id;
+    wait_for_replicas(&client, created_timeline, "created", |_| true).await;
+    cluster.stop_nodes().await.unwrap();
+    restore_directory(&backup, &store).unwrap();
+    let restored = open_stored_catalog(&cluster).await.get_catalog();
+    assert_eq!(restored.get_format_level(), FormatLevel::POSITIONAL);
+
+    recover_store(&cluster).await;
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let catalog = client.get_catalog_client().get_catalog();
+    assert_eq!(catalog.get_format_level(), FormatLevel::LATEST);
+    assert!(catalog.get_timeline(created_timeline).is_some());
+    for spec in restored.iter_timelines() {
+        verify_timeline(&client, &directory, spec.id).await;
+    }
+}
+
+async fn recover_store(cluster: &TestCluster) {
+    for node in LOG_NODES.repeat(2) {
+        let mut command = cluster.get_node(NodeName::LogNode(node)).build_command();
+        command.arg("--recover-store");
+        expect_success(command, b"").await;
     }
 }
 
