@@ -5,10 +5,14 @@
 //! may end at any point, but it must not lose, repeat or reorder a message, because most rows are
 //! deltas against the previous row.
 
+// The row format and the flow control have a half for each end of a session.
+#![cfg_attr(not(feature = "router"), allow(dead_code))]
+
 mod blocks;
 mod client;
 mod flow;
 mod messages;
+#[cfg(feature = "router")]
 mod router;
 mod rows;
 #[cfg(test)]
@@ -16,6 +20,7 @@ mod tests;
 
 pub use client::{ClientState, Updates};
 pub use messages::{BrokerMessage, ClientMessage, Participant, ProtocolError, Registration};
+#[cfg(feature = "router")]
 pub use router::{
     LagRanking, LagScan, Publication, Router, RouterSettings, RouterStatistics, SessionError,
     SessionId,

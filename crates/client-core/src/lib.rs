@@ -3,6 +3,7 @@
 pub mod commit_bound;
 pub mod congestion;
 pub mod consumer;
+pub mod pages;
 pub mod reader;
 pub mod subscriber;
 pub mod writer;

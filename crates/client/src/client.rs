@@ -7,9 +7,13 @@ use walbroker_client_core::consumer::ConsumerSettings;
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId, WriterKind};
 use walbroker_proto::{Transport, TransportSettings};
-use walbroker_remote_store::{CatalogClient, CatalogQuery, RemoteStore, StoreSettings};
+use walbroker_remote_store::{CatalogClient, CatalogQuery};
+#[cfg(feature = "store")]
+use walbroker_remote_store::{RemoteStore, StoreSettings};
 
-use crate::catalog::{connect_through_store, connect_to_nodes, connect_version_source};
+use crate::catalog::connect_to_nodes;
+#[cfg(feature = "store")]
+use crate::catalog::{connect_through_store, open_offline_catalog};
 use crate::progress::Reporter;
 use crate::{
     BatchWriter, ClientError, ConsumerError, LogConsumer, LogReader, LogWriter, PageReader,
@@ -28,10 +32,12 @@ pub struct ClientSettings {
     pub nodes: Vec<String>,
 
     /// The object store, whose catalog lists the nodes. It is not used if `nodes` is set.
+    #[cfg(feature = "store")]
     #[cfg_attr(feature = "clap", command(flatten))]
     pub store: StoreSettings,
 
     /// Read and change the catalog in --store itself, because all nodes are stopped
+    #[cfg(feature = "store")]
     #[cfg_attr(feature = "clap", arg(long))]
     pub offline: bool,
 
@@ -47,27 +53,34 @@ impl ClientSettings {
     /// The default of `timeout`.
     pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 
-    /// Selects plaintext connections and the default timeout.
+    /// Like [`Self::from_nodes`], for a client that finds the nodes in the catalog of `store`.
+    #[cfg(feature = "store")]
     pub fn new(store: StoreSettings) -> Self {
         Self {
-            nodes: Vec::new(),
             store,
+            ..Self::from_nodes(Vec::<String>::new())
+        }
+    }
+
+    /// Selects plaintext connections and the default timeout.
+    pub fn from_nodes(addresses: impl IntoIterator<Item = impl ToString>) -> Self {
+        Self {
+            nodes: addresses
+                .into_iter()
+                .map(|address| address.to_string())
+                .collect(),
+            #[cfg(feature = "store")]
+            store: StoreSettings::default(),
+            #[cfg(feature = "store")]
             offline: false,
             transport: TransportSettings::default(),
             timeout: Self::DEFAULT_TIMEOUT,
         }
     }
 
-    /// Like [`Self::new`], for a client that has no access to the object store.
-    pub fn from_nodes(addresses: impl IntoIterator<Item = impl ToString>) -> Self {
-        Self {
-            nodes: addresses.into_iter().map(|it| it.to_string()).collect(),
-            ..Self::new(StoreSettings::default())
-        }
-    }
-
     /// Sets `offline` unless `nodes` is set, for a caller that changes no catalog entry and must work
     /// while no node answers. Its catalog is still compared with that of a node which does.
+    #[cfg(feature = "store")]
     pub fn to_store_reader(&self) -> Self {
         Self {
             offline: self.offline || self.nodes.is_empty(),
@@ -117,6 +130,7 @@ impl Client {
     /// Like [`Self::connect`], but if the catalog cannot be brought up to date, it accepts an outdated
     /// one and also returns the cause.
     #[doc(hidden)]
+    #[cfg(feature = "store")]
     pub async fn connect_for_diagnosis(
         settings: &ClientSettings,
     ) -> Result<(Self, Option<ClientError>), ClientError> {
@@ -133,6 +147,7 @@ impl Client {
     /// Like [`Self::connect`], but if no node can verify its store's catalog, it accepts that of a node
     /// which runs alone and also returns the cause. The caller may only print that catalog.
     #[doc(hidden)]
+    #[cfg(feature = "store")]
     pub async fn connect_for_listing(
         settings: &ClientSettings,
     ) -> Result<(Self, Option<ClientError>), ClientError> {
@@ -144,6 +159,7 @@ impl Client {
     }
 
     /// Repeats a listing that the nodes have failed with the options of `query`.
+    #[cfg(feature = "store")]
     async fn connect_with_fallback(
         settings: &ClientSettings,
         mut query: CatalogQuery,
@@ -184,21 +200,21 @@ impl Client {
     /// `scope` applies with `settings.offline`, and `query` otherwise.
     async fn connect_with_scope(
         settings: &ClientSettings,
-        scope: CatalogScope,
+        #[cfg_attr(not(feature = "store"), expect(unused_variables))] scope: CatalogScope,
         query: CatalogQuery,
     ) -> Result<Self, ClientError> {
         let (transport, timeout) = (Transport::new(&settings.transport)?, settings.timeout);
-        let catalog = if settings.offline {
+        #[cfg(feature = "store")]
+        if settings.offline || settings.nodes.is_empty() {
             let store = RemoteStore::open_existing(&settings.store)?;
-            let catalog = CatalogClient::open(store, scope, None).await?;
-            connect_version_source(&catalog, &transport);
-            catalog
-        } else if settings.nodes.is_empty() {
-            let store = RemoteStore::open_existing(&settings.store)?;
-            connect_through_store(&transport, store, query, timeout).await?
-        } else {
-            connect_to_nodes(&transport, &settings.nodes, query, timeout).await?
-        };
+            let catalog = if settings.offline {
+                open_offline_catalog(&transport, store, scope).await?
+            } else {
+                connect_through_store(&transport, store, query, timeout).await?
+            };
+            return Ok(Self::new(transport, catalog, timeout));
+        }
+        let catalog = connect_to_nodes(&transport, &settings.nodes, query, timeout).await?;
         Ok(Self::new(transport, catalog, timeout))
     }
 
@@ -275,7 +291,6 @@ impl Client {
 
     /// Ends `timeline` permanently, and returns its end: see [`LogWriter::seal_timeline`].
     pub async fn seal_timeline(&self, timeline: TimelineId) -> Result<Lsn, ClientError> {
-        // A replica of version 0.4.0 would grant the vote, and complete the seal after its upgrade.
         self.transport.require_administrator()?;
         self.find_timeline(timeline).await?;
         self.writer.seal_timeline(timeline).await

@@ -146,6 +146,7 @@ impl FleetClient {
             .set_node_states(nodes, NodeState::Removed)
             .await?;
         // Otherwise the log nodes' next full sweep deletes them.
+        #[cfg(feature = "store")]
         if self.catalog.find_store().is_some() {
             self.catalog.delete_removed_tails().await?;
         }

@@ -34,25 +34,28 @@ pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, Write
 // The types in the signatures above, so that a program depends on this crate alone.
 pub use walbroker_catalog::{Catalog, ConsumerSpec, Hold, TimelineRequest, TimelineSpec};
 pub use walbroker_client_core::consumer::{ChangeReason, Chunk, ConsumerEvent, ConsumerSettings};
+pub use walbroker_client_core::pages::{PAGE_SIZE, Record as PageRecord};
 pub use walbroker_client_core::writer::{WriterError, WriterEvent, WriterSettings};
 pub use walbroker_core::progress::{Incarnation, NodeLoad, NodeRole, Progress};
 pub use walbroker_core::protocol::Refusal;
 pub use walbroker_core::{
     Generation, Lsn, NodeId, SegmentSize, StreamEpoch, TenantId, Term, TimelineId,
 };
-pub use walbroker_page_core::{PAGE_SIZE, Record as PageRecord};
 pub use walbroker_proto::gateway::{Failure as GatewayFailure, Reason as GatewayReason};
 pub use walbroker_proto::v1::{CreateTimelineRequest, TimelineDescription};
 pub use walbroker_proto::{Transport, TransportSettings};
-pub use walbroker_remote_store::{CatalogClient, StoreError, StoreSettings};
+#[cfg(feature = "store")]
+pub use walbroker_remote_store::StoreSettings;
+pub use walbroker_remote_store::{CatalogClient, StoreError};
 
 use self::internal::{Clock, Pacer, SessionOptions, SessionPool, reset_timer};
 
 /// What walbroker's own nodes share with the clients. Any release may change it.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::catalog::{ChainLink, connect_catalog_relay, receive_update};
-    pub use crate::catalog::{TimelinePin, TimelinePins, connect_with_pins};
+    pub use crate::catalog::{
+        NodeCaller, Target, TimelinePin, TimelinePins, connect_with_pins, decode_node_batch,
+    };
     pub use crate::clock::{Clock, reset_timer};
     pub use crate::pacer::Pacer;
     pub use crate::segment_handover::fetch_dependency_report;

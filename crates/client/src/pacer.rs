@@ -4,8 +4,6 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use procfs::FromRead;
-use procfs::process::Schedstat;
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 use walbroker_core::TimelineId;
@@ -115,12 +113,19 @@ struct ContentionMeter {
     contention: f64,
 }
 
+/// Returns the nanoseconds for which this thread has run, and has waited for a processor.
+fn read_scheduler_times() -> Option<(u64, u64)> {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    let mut numbers = text.split(' ').map_while(|word| word.parse().ok());
+    numbers.next().zip(numbers.next())
+}
+
 impl ContentionMeter {
     fn measure_contention(&mut self, now: Instant) -> f64 {
         if self.sample_time.is_none_or(|time| now >= time + WINDOW) {
             self.sample_time = Some(now);
-            if let Ok(times) = Schedstat::from_file("/proc/thread-self/schedstat") {
-                self.record_times(times.sum_exec_runtime, times.run_delay);
+            if let Some((run_nanos, wait_nanos)) = read_scheduler_times() {
+                self.record_times(run_nanos, wait_nanos);
             }
         }
         self.contention

@@ -7,10 +7,7 @@ mod compaction;
 mod delta;
 mod event;
 mod handover;
-mod hedging;
 mod ownership;
-mod read_positions;
-mod record;
 mod replay;
 mod shards;
 
@@ -20,21 +17,18 @@ pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{RunSize, plan_compaction};
 pub use delta::{DeltaMerger, PageDelta, apply_delta, has_page_image, is_valid_delta};
 pub use event::PageServerEvent;
-pub use hedging::ReadHedging;
 pub use ownership::{
     EXIT_PERMIT_TIMEOUT, PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe,
 };
-pub use read_positions::ReadPositions;
-pub use record::{MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError};
 pub use replay::{ApplyOutcome, RecentPage, Replay, ReplaySettings};
 pub use shards::{
     CheckpointRequest, CheckpointStatus, CheckpointView, PageLookup, ShardCommand, ShardLags,
     ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId,
 };
+pub use walbroker_client_core::pages::{
+    MAX_RECORD_BYTES, PAGE_SIZE, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError,
+};
 pub use walbroker_core::storage::has_compaction_backlog;
-
-/// The size of a page in bytes. A page that no record has changed is all zeros.
-pub const PAGE_SIZE: usize = 8192;
 
 #[cfg(test)]
 fn create_proptest_config() -> proptest::test_runner::Config {

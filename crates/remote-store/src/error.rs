@@ -1,6 +1,5 @@
 //! The errors of the object store and the catalog chain.
 
-use std::error::Error as _;
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,6 +7,9 @@ use std::time::Duration;
 use thiserror::Error;
 use walbroker_catalog::{BatchError, CatalogError};
 use walbroker_core::{CatalogVersion, ClusterId, NodeId};
+
+#[cfg(feature = "store")]
+use crate::request_errors::format_cause;
 
 const WRONG_STORE_REMEDY: &str = "It is another store, an outdated copy, or restored from a backup. \
     Check --store and --store-endpoint, or see \"Recover from a restored bucket\" in docs/operations.md";
@@ -20,6 +22,7 @@ pub enum StoreError {
     InvalidSettings(String),
     #[error("invalid store request: {0}")]
     InvalidRequest(String),
+    #[cfg(feature = "store")]
     #[error("the object store request for {key} failed: {}", format_cause(cause))]
     Request {
         key: String,
@@ -29,6 +32,7 @@ pub enum StoreError {
     Timeout { key: String, timeout: Duration },
     #[error("the request for {key} was not sent because the object store is failing: {last_error}")]
     Suspended { key: String, last_error: String },
+    #[cfg(feature = "store")]
     #[error(
         "permission denied by the object store for {key}: {}",
         format_cause(cause)
@@ -44,8 +48,10 @@ pub enum StoreError {
         "the object store denies objects that must exist, so its answer for {key} proves nothing: check its mount or proxy, and --store-endpoint"
     )]
     UnconfirmedAbsence { key: String },
+    #[cfg(feature = "store")]
     #[error("the bucket of the object store does not exist, so check --store: {cause}")]
     MissingBucket { cause: Box<object_store::Error> },
+    #[cfg(feature = "store")]
     #[error(
         "the bucket of the object store is in another region, so check AWS_REGION and --store-endpoint: {}", format_cause(.cause)
     )]
@@ -135,10 +141,13 @@ pub enum StoreError {
 impl StoreError {
     /// Returns whether the same request may succeed later without an operator's action.
     pub fn is_transient(&self) -> bool {
+        #[cfg(feature = "store")]
+        if let Self::Request { .. } = self {
+            return true;
+        }
         matches!(
             self,
-            Self::Request { .. }
-                | Self::Timeout { .. }
+            Self::Timeout { .. }
                 | Self::Suspended { .. }
                 | Self::Conflict { .. }
                 | Self::UnconfirmedAbsence { .. }
@@ -161,100 +170,10 @@ impl StoreError {
         )
     }
 
-    /// Returns whether the range of a read starts at or beyond the end of the object.
-    pub(crate) fn is_invalid_range(&self) -> bool {
-        // The error type of a directory store is private to `object_store`.
-        matches!(self, Self::Request { cause, .. }
-            if find_response_body(cause).contains("<Code>InvalidRange</Code>")
-                || cause.to_string().contains("Requested range was invalid"))
-    }
-
-    /// Returns whether the store has refused a PUT whose body differs from its checksum.
-    pub(crate) fn is_checksum_refusal(&self) -> bool {
-        // S3 answers `BadDigest`, and some other stores `InvalidDigest`.
-        matches!(self, Self::Request { cause, .. } if find_response_body(cause).contains("Digest</Code>"))
-    }
-
-    pub(crate) fn from_request(key: &str, cause: object_store::Error) -> Self {
-        let key = key.to_owned();
-        let body = find_response_body(&cause).trim();
-        // A directory, and some S3 implementations, give no error code.
-        let is_key_missing = body.is_empty() || body.contains("<Code>NoSuchKey</Code>");
-        let is_bucket_missing = body.contains("<Code>NoSuchBucket</Code>");
-        match cause {
-            cause if is_bucket_missing => Self::MissingBucket {
-                cause: Box::new(cause),
-            },
-            cause if is_wrong_region(&cause) => Self::WrongRegion {
-                cause: Box::new(cause),
-            },
-            object_store::Error::NotFound { .. } if is_key_missing => Self::NotFound { key },
-            object_store::Error::AlreadyExists { .. } => Self::Conflict { key },
-            object_store::Error::PermissionDenied { .. }
-            | object_store::Error::Unauthenticated { .. } => Self::PermissionDenied {
-                key,
-                cause: Box::new(cause),
-            },
-            cause => Self::Request {
-                key,
-                cause: Box::new(cause),
-            },
-        }
-    }
-
     pub(crate) fn from_corruption(key: &str, reason: impl ToString) -> Self {
         Self::Corrupt {
             key: key.to_owned(),
             reason: reason.to_string(),
-        }
-    }
-}
-
-/// Omits what follows the message of an S3 error, which can repeat the request's session token.
-fn format_cause(cause: &object_store::Error) -> String {
-    let mut text = cause.to_string();
-    let end = ["</Message>", "</Code>"]
-        .into_iter()
-        .find_map(|tag| Some(text.find(tag)? + tag.len()));
-    text.truncate(end.unwrap_or(text.len()));
-    text
-}
-
-/// S3 answers with a redirect that has no `Location` header, or refuses the signature's region.
-fn is_wrong_region(error: &object_store::Error) -> bool {
-    // `object_store` exposes neither the status nor the body of such a redirect.
-    find_response_body(error).contains("<Code>AuthorizationHeaderMalformed</Code>")
-        || matches!(error, object_store::Error::Generic { source, .. }
-            if source.to_string().contains("redirect without LOCATION"))
-}
-
-fn find_response_body(error: &object_store::Error) -> &str {
-    std::iter::successors(error.source(), |&error| error.source())
-        .find_map(|error| error.downcast_ref::<object_store::RetryError>()?.body())
-        .unwrap_or_default()
-}
-
-#[cfg(test)]
-mod tests {
-    use crate::mock_store::start_mock_store;
-
-    #[tokio::test]
-    async fn wrong_region_is_permanent_and_names_the_setting() {
-        for (response, is_wrong_region) in [
-            (
-                (
-                    400,
-                    "<Error><Code>AuthorizationHeaderMalformed</Code></Error>",
-                ),
-                true,
-            ),
-            ((301, "<Error><Code>PermanentRedirect</Code></Error>"), true),
-            ((400, "<Error><Code>ExpiredToken</Code></Error>"), false),
-        ] {
-            let (store, _requests) = start_mock_store(move |_| response).await;
-            let error = store.read_object("key").await.unwrap_err();
-            assert_eq!(error.is_transient(), !is_wrong_region, "{error}");
-            assert_eq!(error.to_string().contains("AWS_REGION"), is_wrong_region);
         }
     }
 }

@@ -18,68 +18,78 @@
 //! # }
 //! ```
 
-mod absence;
-mod adoption;
+// The helpers of the first four modules also serve those of the feature.
+#![cfg_attr(not(feature = "store"), allow(dead_code))]
+
 mod blocking;
 mod catalog;
-pub mod checkpoints;
-mod connections;
-#[cfg(test)]
-mod credential_tests;
-mod deletion;
-mod detached_files;
-mod digest_file;
-mod digests;
-mod directory;
-mod directory_threads;
 mod envelope;
 mod error;
-mod garbage;
-mod history_file;
-mod identity;
-pub mod keys;
-#[cfg(test)]
-mod mock_store;
-mod object_checks;
-mod pending_uploads;
-mod permissions;
-mod probes;
-mod replica_summaries;
-mod retry;
-mod segment_gaps;
-mod segments;
-mod settings;
-mod store;
-mod suspension;
-mod tail_deletion;
-mod tail_index;
-mod tails;
-mod upload_checksums;
-mod write_counter;
 
-pub use adoption::AdoptionSource;
 pub use blocking::{ENCODED_TIMELINE_BYTES, MAX_INLINE_TIMELINES, run_work};
 pub use catalog::{
-    CatalogClient, CatalogCommitters, CatalogFollower, CatalogNodes, CatalogQuery,
-    CatalogVersionSource, CommitOutcome, MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch,
-    encode_batch_for_reader, initialize_cluster, read_cached_catalog, write_cached_catalog,
+    CatalogClient, CatalogCommitters, CatalogNodes, CatalogQuery, CatalogVersionSource,
+    CommitOutcome, MAX_CHANGES_PER_COMMIT, decode_batch, encode_batch, encode_batch_for_reader,
 };
-pub use connections::get_max_request_count;
-pub use detached_files::{DetachedFile, DetachedFiles};
-pub use digest_file::{DigestFile, DigestMatch, DigestSet};
-pub use digests::ObjectReference;
 pub use error::StoreError;
-pub use history_file::HistoryFile;
-pub use identity::StoreId;
-pub use permissions::{make_directory_private, make_path_private};
-pub use retry::retry_transient;
-pub use segment_gaps::{read_incomplete_timelines, write_incomplete_timelines};
-pub use segments::compute_segment_digest;
-pub use settings::{StoreCredentials, StoreSettings};
-pub use store::{CreateOutcome, RemoteStore, StoredObject};
-pub use suspension::Suspension;
-pub use tail_index::{
-    read_initial_extents, read_tail_substitution, write_initial_extents, write_tail_substitution,
-};
 pub use walbroker_catalog::CatalogScope;
-pub use write_counter::SavedCounter;
+
+cfg_if::cfg_if! {
+    if #[cfg(feature = "store")] {
+        mod absence;
+        mod adoption;
+        pub mod checkpoints;
+        mod connections;
+        #[cfg(test)]
+        mod credential_tests;
+        mod deletion;
+        mod detached_files;
+        mod digest_file;
+        mod digests;
+        mod directory;
+        mod directory_threads;
+        mod garbage;
+        mod history_file;
+        mod identity;
+        pub mod keys;
+        #[cfg(test)]
+        mod mock_store;
+        mod object_checks;
+        mod pending_uploads;
+        mod permissions;
+        mod probes;
+        mod replica_summaries;
+        mod request_errors;
+        mod retry;
+        mod segment_gaps;
+        mod segments;
+        mod settings;
+        mod store;
+        mod suspension;
+        mod tail_deletion;
+        mod tail_index;
+        mod tails;
+        mod upload_checksums;
+        mod write_counter;
+
+        pub use adoption::AdoptionSource;
+        pub use catalog::{CatalogFollower, initialize_cluster, read_cached_catalog, write_cached_catalog};
+        pub use connections::get_max_request_count;
+        pub use detached_files::{DetachedFile, DetachedFiles};
+        pub use digest_file::{DigestFile, DigestMatch, DigestSet};
+        pub use digests::ObjectReference;
+        pub use history_file::HistoryFile;
+        pub use identity::StoreId;
+        pub use permissions::{make_directory_private, make_path_private};
+        pub use retry::retry_transient;
+        pub use segment_gaps::{read_incomplete_timelines, write_incomplete_timelines};
+        pub use segments::compute_segment_digest;
+        pub use settings::{StoreCredentials, StoreSettings};
+        pub use store::{CreateOutcome, RemoteStore, StoredObject};
+        pub use suspension::Suspension;
+        pub use tail_index::{
+            read_initial_extents, read_tail_substitution, write_initial_extents, write_tail_substitution,
+        };
+        pub use write_counter::SavedCounter;
+    }
+}

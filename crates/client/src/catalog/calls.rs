@@ -43,8 +43,8 @@ const CHANNEL_LIFETIME: Duration = Duration::from_secs(10);
 
 /// A node to call.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Target {
-    pub(super) address: String,
+pub struct Target {
+    pub address: String,
     /// `None` accepts any log node or page server.
     pub(super) identity: Option<Identity>,
 }
@@ -59,7 +59,7 @@ impl From<&NodeSpec> for Target {
 }
 
 impl Target {
-    pub(super) fn create_channel(&self, transport: &Transport) -> Result<Channel, TransportError> {
+    pub fn create_channel(&self, transport: &Transport) -> Result<Channel, TransportError> {
         match self.identity {
             Some(identity) => transport.create_lazy_channel(&self.address, identity),
             None => transport.create_node_channel(&self.address),
@@ -93,7 +93,8 @@ pub(super) fn is_refusal(status: &Status) -> bool {
     )
 }
 
-pub(super) struct NodeCaller {
+/// Calls nodes with hedging, over channels that it keeps for a while.
+pub struct NodeCaller {
     pub(super) transport: Transport,
     channels: Mutex<FxHashMap<Target, Weak<Channel>>>,
     hedging: Mutex<HedgePolicy<Target>>,
@@ -103,7 +104,7 @@ pub(super) struct NodeCaller {
 }
 
 impl NodeCaller {
-    pub(super) fn new(transport: Transport) -> Self {
+    pub fn new(transport: Transport) -> Self {
         Self {
             transport,
             channels: Mutex::default(),
@@ -200,7 +201,7 @@ impl NodeCaller {
 
     /// Sends `proposal` to one of `targets` after another, until one returns an outcome. With
     /// `store`, they commit it themselves.
-    pub(super) async fn send_proposal(
+    pub async fn send_proposal(
         &self,
         targets: &[Target],
         (cluster, store): (ClusterId, &str),
@@ -295,7 +296,7 @@ async fn decode_outcome(response: ChangeCatalogResponse) -> Result<CommitOutcome
 }
 
 /// Decodes a batch that a node has sent.
-pub(super) async fn decode_node_batch(encoded: Bytes) -> Result<Batch, Status> {
+pub async fn decode_node_batch(encoded: Bytes) -> Result<Batch, Status> {
     let timeline_count = encoded.len() / ENCODED_TIMELINE_BYTES;
     let result = run_work(timeline_count, move || {
         decode_batch("from a node", &encoded)

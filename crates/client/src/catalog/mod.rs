@@ -1,10 +1,10 @@
 //! The catalog through the nodes.
 
 mod calls;
-mod link;
 mod lookups;
 mod pins;
-mod relay;
+mod route;
+#[cfg(feature = "store")]
 mod store_route;
 mod versions;
 mod watch;
@@ -13,13 +13,13 @@ use std::sync::Arc;
 
 use walbroker_catalog::Catalog;
 
-pub use self::link::{ChainLink, receive_update};
+pub use self::calls::{NodeCaller, Target, decode_node_batch};
 pub(crate) use self::lookups::TimelineLookups;
 pub use self::pins::{TimelinePin, TimelinePins};
-pub use self::relay::connect_catalog_relay;
-pub(crate) use self::versions::connect_version_source;
+#[cfg(feature = "store")]
+pub(crate) use self::store_route::{connect_through_store, open_offline_catalog};
+pub(crate) use self::watch::connect_to_nodes;
 pub use self::watch::connect_with_pins;
-pub(crate) use self::watch::{connect_through_store, connect_to_nodes};
 
 /// Waits for a catalog that satisfies `condition`. Never completes once `catalog` is final, so a
 /// client with a fixed catalog keeps its sessions and requests.

@@ -2,55 +2,23 @@
 
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use futures::stream;
 use rand::seq::SliceRandom;
 use tonic::Status;
 use tonic::transport::Channel;
-use walbroker_catalog::{Catalog, CatalogPosition, NodeState};
+use walbroker_catalog::{Catalog, CatalogPosition};
 use walbroker_core::CatalogVersion;
 use walbroker_core::progress::NodeRole;
+use walbroker_proto::Transport;
 use walbroker_proto::v1::WatchCatalogRequest;
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
-use walbroker_proto::{Identity, Transport};
-use walbroker_remote_store::{CatalogClient, CatalogVersionSource};
 
 use super::calls::{NodeCaller, Target, decode_node_batch};
 
-/// Bounds the delay of an answer while all nodes are down.
-const MAX_TARGET_COUNT: usize = 5;
-
-/// Makes the listings and negative lookups of `catalog` wait for the version of a node.
-pub(crate) fn connect_version_source(catalog: &CatalogClient, transport: &Transport) {
-    if let Some(follower) = catalog.find_follower() {
-        follower.set_version_source(Box::new(NodeCaller::new(transport.clone())));
-    }
-}
-
-impl CatalogVersionSource for NodeCaller {
-    fn find_position<'a>(&'a self, catalog: &'a Catalog) -> BoxFuture<'a, Option<CatalogPosition>> {
-        let targets = select_targets(catalog);
-        let start_call = move |channel| request_position(channel, catalog);
-        Box::pin(async move {
-            let result = self
-                .call_first_node(&targets, Duration::ZERO, start_call)
-                .await;
-            result.ok().map(|(_, position)| position)
-        })
-    }
-}
-
-fn select_targets(catalog: &Catalog) -> Vec<Target> {
-    let nodes = (catalog.iter_nodes()).filter(|spec| spec.state != NodeState::Removed);
-    let mut targets = Vec::from_iter(nodes.map(Target::from));
-    targets.shuffle(&mut rand::rng());
-    // A firewall may admit a writer only to the log nodes.
-    targets.sort_by_key(|target| matches!(target.identity, Some(Identity::PageServer(_))));
-    targets.truncate(MAX_TARGET_COUNT);
-    targets
-}
-
-async fn request_position(channel: Channel, catalog: &Catalog) -> Result<CatalogPosition, Status> {
+pub(super) async fn request_position(
+    channel: Channel,
+    catalog: &Catalog,
+) -> Result<CatalogPosition, Status> {
     let request = WatchCatalogRequest {
         sequence: 1,
         use_stored_format: true,

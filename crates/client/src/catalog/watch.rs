@@ -22,13 +22,13 @@ use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_WATCHED_TIMELINES};
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
 use walbroker_remote_store::{
-    CatalogClient, CatalogNodes, CatalogQuery, CommitOutcome, ENCODED_TIMELINE_BYTES, RemoteStore,
-    StoreError, run_work,
+    CatalogClient, CatalogNodes, CatalogQuery, CommitOutcome, ENCODED_TIMELINE_BYTES, StoreError,
+    run_work,
 };
 
 use super::calls::{NodeCaller, Target, decode_node_batch, is_refusal};
 use super::pins::TimelinePins;
-use super::store_route::StoreRoute;
+use super::route::Route;
 use super::versions::find_later_version;
 use crate::ClientError;
 
@@ -64,6 +64,10 @@ pub async fn connect_with_pins(
     pins: Option<TimelinePins>,
     timeout: Duration,
 ) -> Result<CatalogClient, ClientError> {
+    if addresses.is_empty() {
+        let reason = "nodes is empty: expected the address of a log node";
+        return Err(StoreError::InvalidSettings(reason.to_owned()).into());
+    }
     let create_target = |address: &String| {
         let (address, identity) = (address.trim().to_owned(), None);
         let target = Target { address, identity };
@@ -86,42 +90,11 @@ pub async fn connect_with_pins(
     Ok(client)
 }
 
-/// Connects to the log nodes that the catalog in `store` lists.
-pub(crate) async fn connect_through_store(
-    transport: &Transport,
-    store: RemoteStore,
-    first_query: CatalogQuery,
-    timeout: Duration,
-) -> Result<CatalogClient, StoreError> {
-    let (route, catalog) = StoreRoute::open(store).await?;
-    // A cluster without nodes has no timeline either.
-    let is_new = catalog.iter_nodes().next().is_none();
-    let catalog = if is_new { catalog } else { Catalog::default() };
-    let (client, answer) = start_watcher(
-        transport,
-        Vec::new(),
-        Some(route),
-        catalog,
-        first_query,
-        None,
-        timeout,
-    );
-    if !is_new {
-        answer.await.map_err(|error| match error {
-            StoreError::CatalogUnavailable(cause) => StoreError::CatalogUnavailable(format!(
-                "{cause}. If all nodes are stopped, pass --offline"
-            )),
-            error => error,
-        })?;
-    }
-    Ok(client)
-}
-
 /// Also returns the answer to `first_query`.
-fn start_watcher(
+pub(super) fn start_watcher(
     transport: &Transport,
     seeds: Vec<Target>,
-    route: Option<StoreRoute>,
+    route: Option<Box<dyn Route>>,
     catalog: Catalog,
     first_query: CatalogQuery,
     pins: Option<TimelinePins>,
@@ -154,7 +127,7 @@ fn start_watcher(
     };
     tokio::spawn(async move {
         let is_connected = || shared.current_node.lock().is_some();
-        let reloads = (shared.route.as_ref()).map(|route| route.reload_addresses(is_connected));
+        let reloads = (shared.route.as_ref()).map(|route| route.reload_addresses(&is_connected));
         tokio::select! {
             () = shared.catalog.closed() => {}
             Some(()) = OptionFuture::from(reloads) => {}
@@ -167,7 +140,7 @@ fn start_watcher(
 struct Shared {
     caller: NodeCaller,
     seeds: Vec<Target>,
-    route: Option<StoreRoute>,
+    route: Option<Box<dyn Route>>,
     catalog: watch::Sender<Arc<Catalog>>,
     /// Each query has a caller or is merged with an earlier one, which bounds the queue.
     queries: mpsc::UnboundedSender<(CatalogQuery, Reply)>,
@@ -186,7 +159,7 @@ impl Shared {
         let catalog = self.catalog.borrow().clone();
         let log_nodes = catalog.iter_active_nodes(NodeRole::LogNode);
         let mut targets = self.seeds.clone();
-        targets.extend(self.route.iter().flat_map(StoreRoute::get_log_nodes));
+        targets.extend(self.route.iter().flat_map(|route| route.get_log_nodes()));
         targets.extend(log_nodes.map(Target::from));
         order_targets(&mut targets, &self.failed_addresses.lock());
         if let Some(current) = self.current_node.lock().clone() {
@@ -250,15 +223,16 @@ impl CatalogNodes for Nodes {
         self.0.is_listing_confirmed.load(Ordering::Relaxed)
     }
 
-    fn find_store(&self) -> Option<&RemoteStore> {
-        self.0.route.as_ref().map(|route| &route.store)
+    #[cfg(feature = "store")]
+    fn find_store(&self) -> Option<&walbroker_remote_store::RemoteStore> {
+        self.0.route.as_deref().map(Route::get_store)
     }
 
     fn submit_proposal<'a>(
         &'a self,
         proposal: &'a Proposal,
     ) -> BoxFuture<'a, Result<CommitOutcome, StoreError>> {
-        Box::pin(self.send_until_answered(proposal, self.0.route.as_ref()))
+        Box::pin(self.send_until_answered(proposal, self.0.route.as_deref()))
     }
 }
 
@@ -267,7 +241,7 @@ impl Nodes {
     async fn send_until_answered(
         &self,
         proposal: &Proposal,
-        route: Option<&StoreRoute>,
+        route: Option<&dyn Route>,
     ) -> Result<CommitOutcome, StoreError> {
         let (shared, start_time, mut backoff) = (&self.0, Instant::now(), RETRY_BACKOFF);
         let mut failure_count = 0;
@@ -289,7 +263,7 @@ impl Nodes {
                 failure_count % targets.len().max(1),
             );
             targets.rotate_left(offset);
-            let store = route.map_or("", StoreRoute::get_required_name);
+            let store = route.map_or("", Route::get_required_name);
             let destination = (catalog.get_cluster_id(), store);
             let result = (shared.caller)
                 .send_proposal(&targets[..count], destination, proposal, RESULT_TIMEOUT)
@@ -587,7 +561,7 @@ impl Watcher {
         let is_first = catalog.is_none();
         // Only the store or the first node may choose the cluster.
         let cluster = (previous.get_version().0 > 0).then(|| previous.get_cluster_id());
-        let cluster = cluster.or(self.shared.route.as_ref().map(|route| route.cluster));
+        let cluster = cluster.or(self.shared.route.as_deref().map(Route::get_cluster_id));
         let mut next = catalog
             .take()
             .unwrap_or_else(|| Catalog::new(cluster.unwrap_or(batch.cluster)));

@@ -1,21 +1,16 @@
 //! A process's view of the catalog, from the store or from the nodes.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::Instant;
 use walbroker_catalog::chain::CommitOutcome;
-use walbroker_catalog::{Batch, Catalog, CatalogError, CatalogScope, Change, Proposal};
-use walbroker_core::{CatalogVersion, NodeId, TimelineId};
+use walbroker_catalog::{Batch, Catalog, CatalogError, Change, Proposal};
+use walbroker_core::{CatalogVersion, TimelineId};
 
-use super::cache::CatalogCache;
-use super::follower::CatalogFollower;
 use super::remote::{CatalogNodes, CatalogQuery};
-use super::sweep_queue::SweepQueue;
-use crate::blocking::run_blocking;
-use crate::{RemoteStore, StoreError};
+use crate::StoreError;
 
 /// How long a conditional commit is planned again after conflicts.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -24,13 +19,14 @@ const CONFLICT_TIMEOUT: Duration = Duration::from_secs(120);
 /// same cache directory. The background tasks end when all clones and subscribers are dropped.
 #[derive(Clone)]
 pub struct CatalogClient {
-    source: Source,
-    receiver: watch::Receiver<Arc<Catalog>>,
+    pub(super) source: Source,
+    pub(super) receiver: watch::Receiver<Arc<Catalog>>,
 }
 
 #[derive(Clone)]
-enum Source {
-    Store(Arc<CatalogFollower>),
+pub(super) enum Source {
+    #[cfg(feature = "store")]
+    Store(Arc<super::CatalogFollower>),
     Nodes(Arc<dyn CatalogNodes>),
 }
 
@@ -38,46 +34,12 @@ impl std::fmt::Debug for CatalogClient {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter
             .debug_tuple("CatalogClient")
-            .field(&self.find_store())
+            .field(&self.get_catalog().get_position())
             .finish()
     }
 }
 
 impl CatalogClient {
-    /// Loads the catalog from `cache_directory` if possible, which works while the store is down,
-    /// and otherwise from the store. Fails with [`StoreError::NotInitialized`] if neither has one.
-    pub async fn open(
-        store: RemoteStore,
-        scope: CatalogScope,
-        cache_directory: Option<PathBuf>,
-    ) -> Result<Self, StoreError> {
-        let opened = CatalogFollower::open(store, scope, None, cache_directory).await;
-        opened.map(Self::from_follower)
-    }
-
-    /// Like [`Self::open`] with every timeline, but sweeps only the deleted timelines of `node`.
-    pub async fn open_for_log_node(
-        store: RemoteStore,
-        node: NodeId,
-        cache_directory: PathBuf,
-    ) -> Result<Self, StoreError> {
-        let (scope, directory) = (CatalogScope::All, Some(cache_directory));
-        let opened = CatalogFollower::open(store, scope, Some(node), directory).await;
-        opened.map(Self::from_follower)
-    }
-
-    /// Removes the catalog that [`Self::open_for_log_node`] has cached in `cache_directory`.
-    pub fn remove_cache(cache_directory: PathBuf) -> Result<(), StoreError> {
-        CatalogCache::new(cache_directory, CatalogScope::All, None).remove_catalog()
-    }
-
-    fn from_follower(opened: (Arc<CatalogFollower>, watch::Receiver<Arc<Catalog>>)) -> Self {
-        Self {
-            source: Source::Store(opened.0),
-            receiver: opened.1,
-        }
-    }
-
     /// Creates a client of the nodes. Its catalog holds only the timelines that were asked for.
     pub fn from_nodes(
         nodes: Arc<dyn CatalogNodes>,
@@ -85,30 +47,6 @@ impl CatalogClient {
     ) -> Self {
         let source = Source::Nodes(nodes);
         Self { source, receiver }
-    }
-
-    /// Returns what a node's catalog service needs, unless the client has only the nodes.
-    pub fn find_follower(&self) -> Option<&Arc<CatalogFollower>> {
-        match &self.source {
-            Source::Store(follower) => Some(follower),
-            Source::Nodes(_) => None,
-        }
-    }
-
-    /// Returns the store that holds the catalog, unless the client has only the nodes.
-    pub fn find_store(&self) -> Option<&RemoteStore> {
-        match &self.source {
-            Source::Store(follower) => Some(&follower.store),
-            Source::Nodes(nodes) => nodes.find_store(),
-        }
-    }
-
-    /// Returns the store that holds the catalog.
-    ///
-    /// # Panics
-    /// If the client has only the nodes.
-    pub fn get_store(&self) -> &RemoteStore {
-        self.find_store().expect("the client has a store")
     }
 
     /// Returns the latest version that this process has read.
@@ -123,19 +61,11 @@ impl CatalogClient {
         receiver
     }
 
-    /// Accesses the timelines that were deleted while in scope, unlike those that only left it.
-    pub(crate) async fn access_sweeps<T: Send + 'static>(
-        &self,
-        operation: impl FnOnce(&mut SweepQueue) -> T + Send + 'static,
-    ) -> Option<T> {
-        let queue = self.find_follower()?.sweeps.clone()?;
-        Some(run_blocking(move || operation(&mut queue.lock())).await)
-    }
-
     /// Asks for a read of the store now, because the catalog seems to be stale. It does not block,
     /// and any number of calls cause at most 40 reads a second.
     pub fn request_refresh(&self) {
         match &self.source {
+            #[cfg(feature = "store")]
             Source::Store(follower) => follower.request_refresh(),
             Source::Nodes(nodes) => drop(nodes.send_query(CatalogQuery {
                 needs_latest: true,
@@ -153,15 +83,6 @@ impl CatalogClient {
         .await
     }
 
-    /// Like [`Self::refresh_catalog`], for a node that is about to register. It does not wait for
-    /// another node to verify this node's last commit.
-    pub async fn refresh_for_registration(&self) -> Result<Arc<Catalog>, StoreError> {
-        let follower = self.find_follower().expect("a node has the store");
-        follower.start_confirmation(true).await?;
-        follower.publish_head().await?;
-        Ok(self.get_catalog())
-    }
-
     /// Returns a catalog that holds, now and later, each of `timelines` that exists at the call.
     pub async fn look_up_timelines(
         &self,
@@ -177,7 +98,7 @@ impl CatalogClient {
             timelines: timelines.clone(),
             ..CatalogQuery::default()
         };
-        if self.find_follower().is_none() {
+        if matches!(self.source, Source::Nodes(_)) {
             return self.run_query(query).await;
         }
         let mut updates = self.receiver.clone();
@@ -200,21 +121,11 @@ impl CatalogClient {
         .await
     }
 
-    /// Updates a catalog from the store, and fails if a node has a version that the store lacks. Returns
-    /// false if no node has answered, so that the catalog rests on the store alone.
-    pub async fn compare_with_nodes(&self) -> Result<bool, StoreError> {
-        let Some(follower) = self.find_follower() else {
-            return Ok(true);
-        };
-        let is_confirmed = follower.confirm_head_with_nodes().await?;
-        follower.publish_head().await?;
-        Ok(is_confirmed)
-    }
-
     /// Returns false if the last listing is from a node that could not read the store. That node and all
     /// others that the client reaches may be cut off from later versions.
     pub fn is_listing_confirmed(&self) -> bool {
         match &self.source {
+            #[cfg(feature = "store")]
             Source::Store(_) => true,
             Source::Nodes(nodes) => nodes.is_listing_confirmed(),
         }
@@ -222,6 +133,7 @@ impl CatalogClient {
 
     async fn run_query(&self, query: CatalogQuery) -> Result<Arc<Catalog>, StoreError> {
         match &self.source {
+            #[cfg(feature = "store")]
             Source::Store(_) => {
                 let (is_confirmed, catalog) =
                     (self.compare_with_nodes().await?, self.get_catalog());
@@ -330,13 +242,16 @@ impl CatalogClient {
 
     /// A node's cache can be older than any `base_version` that a committer accepts.
     async fn find_base_version(&self) -> Result<CatalogVersion, StoreError> {
-        let Some(follower) = self.find_follower() else {
-            return Ok(self.get_catalog().get_version());
-        };
-        if !follower.get_health().is_current {
-            follower.confirm_head().await?;
+        match &self.source {
+            #[cfg(feature = "store")]
+            Source::Store(follower) => {
+                if !follower.get_health().is_current {
+                    follower.confirm_head().await?;
+                }
+                Ok(follower.get_head().get_version())
+            }
+            Source::Nodes(_) => Ok(self.get_catalog().get_version()),
         }
-        Ok(follower.get_head().get_version())
     }
 
     /// Returns once this client's catalog reflects the outcome.
@@ -348,6 +263,7 @@ impl CatalogClient {
             self.refresh_catalog().await?.require_format_level(level)?;
         }
         match &self.source {
+            #[cfg(feature = "store")]
             Source::Store(follower) => {
                 // A process with a wrong store must not change the catalog through another node.
                 if follower.get_node().is_some() {

@@ -5,7 +5,7 @@ use walbroker_catalog::chain::CommitOutcome;
 use walbroker_catalog::{Catalog, CatalogPosition, Proposal};
 use walbroker_core::{CatalogVersion, TimelineId};
 
-use crate::{RemoteStore, StoreError};
+use crate::StoreError;
 
 /// The nodes that commit on behalf of another node.
 pub trait CatalogCommitters: Send + Sync {
@@ -51,7 +51,8 @@ pub trait CatalogNodes: Send + Sync {
     fn is_listing_confirmed(&self) -> bool;
 
     /// Returns the store in which the client has found the nodes.
-    fn find_store(&self) -> Option<&RemoteStore>;
+    #[cfg(feature = "store")]
+    fn find_store(&self) -> Option<&crate::RemoteStore>;
 
     /// Tries the nodes until one returns an outcome.
     fn submit_proposal<'a>(

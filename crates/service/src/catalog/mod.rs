@@ -2,7 +2,9 @@
 
 mod changes;
 mod encoder;
+mod link;
 mod parts;
+mod relay;
 mod watch;
 
 use std::sync::Arc;
@@ -13,7 +15,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
-use walbroker_client::internal::{ChainLink, connect_catalog_relay, receive_update};
 use walbroker_core::flow::{Account, Reservation};
 use walbroker_core::{FormatLevel, NodeId, TenantId};
 use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_REQUEST_BYTES, RequestFilter};
@@ -28,6 +29,8 @@ use walbroker_remote_store::{CatalogClient, CatalogFollower, StoreSettings};
 
 use self::changes::{ChangeRoute, MAX_PROPOSAL_COUNT};
 use self::encoder::UpdateEncoder;
+use self::link::{ChainLink, receive_update};
+use self::relay::connect_catalog_relay;
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 

@@ -246,9 +246,9 @@ mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
     use proptest::sample::Index;
+    use proptest::test_runner::RngSeed;
 
     use super::*;
-    use crate::create_proptest_config;
 
     fn encode_record(record: Record<'_>) -> Vec<u8> {
         let mut frame = Vec::new();
@@ -277,7 +277,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(create_proptest_config())]
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
         #[test]
         fn decodes_exactly_the_complete_records(

@@ -10,11 +10,10 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tonic::{Status, Streaming};
 use walbroker_catalog::chain::{ChainStatus, LinkMessage, LinkPeer, StoredBatch};
+use walbroker_client::internal::decode_node_batch;
 use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_proto::v1::ChainUpdate;
 use walbroker_remote_store::CatalogFollower;
-
-use super::calls::decode_node_batch;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// Ends a link. Until then the other links deliver, so nothing waits for it.
@@ -23,7 +22,7 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_QUEUED_MESSAGES: usize = 2048;
 
 /// A link whose peer has not yet introduced itself.
-pub struct ChainLink {
+pub(super) struct ChainLink {
     follower: Arc<CatalogFollower>,
     store: String,
     messages: mpsc::Sender<LinkMessage>,
@@ -31,7 +30,7 @@ pub struct ChainLink {
 
 impl ChainLink {
     /// Also returns the messages to send. They end when the link does.
-    pub fn new(
+    pub(super) fn new(
         follower: Arc<CatalogFollower>,
         store: String,
     ) -> (Self, impl Stream<Item = ChainUpdate> + Send + use<>) {
@@ -58,7 +57,7 @@ impl ChainLink {
     }
 
     /// Handles the `updates` that follow `hello`. `may_be_node` is false for an administrator.
-    pub async fn handle_updates(
+    pub(super) async fn handle_updates(
         self,
         hello: ChainUpdate,
         updates: Streaming<ChainUpdate>,
@@ -78,7 +77,9 @@ impl ChainLink {
 }
 
 /// Fails if the link ends or is silent.
-pub async fn receive_update(updates: &mut Streaming<ChainUpdate>) -> Result<ChainUpdate, Status> {
+pub(super) async fn receive_update(
+    updates: &mut Streaming<ChainUpdate>,
+) -> Result<ChainUpdate, Status> {
     let result = timeout(SILENCE_TIMEOUT, updates.message()).await;
     let update = result.map_err(|_| Status::unavailable("the link is silent"))??;
     update.ok_or_else(|| Status::unavailable("the link has ended"))

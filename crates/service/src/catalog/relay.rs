@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use walbroker_catalog::{Catalog, Proposal, RELAY_RING_COUNT};
+use walbroker_client::internal::{NodeCaller, Target};
 use walbroker_core::{Backoff, NodeId};
 use walbroker_proto::Transport;
 use walbroker_proto::catalog::MAX_BULK_BYTES;
@@ -17,7 +18,6 @@ use walbroker_remote_store::{
     CatalogClient, CatalogCommitters, CatalogFollower, CommitOutcome, StoreSettings,
 };
 
-use super::calls::{NodeCaller, Target};
 use super::link::{ChainLink, SILENCE_TIMEOUT, receive_update};
 
 /// How long a committer that has accepted a proposal may take, before the next one is asked.
@@ -31,7 +31,7 @@ const RECONNECT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), MAX_R
 
 /// Makes `catalog`, which was opened on `store`, follow and commit through the nodes. The store
 /// remains its fallback.
-pub fn connect_catalog_relay(
+pub(super) fn connect_catalog_relay(
     catalog: &CatalogClient,
     transport: &Transport,
     store: &StoreSettings,
