@@ -14,8 +14,6 @@ use walbroker_core::{Lsn, MembershipVersion, Term, TermHistory, WriterId};
 use crate::check_model;
 
 const FIRST_TERM: Term = Term(1);
-/// Each attempt starts at any term from 2 to this one.
-const MAX_INITIAL_TERM: u64 = 3;
 const NODE_COUNT: usize = 3;
 const QUORUMS: [u8; 3] = [0b011, 0b101, 0b110];
 const ALL_NODES: u8 = 0b111;
@@ -123,6 +121,11 @@ fn build_replica_state(acceptor: &Acceptor) -> ReplicaState {
 }
 
 impl Delegations {
+    /// Each attempt starts at any term from 2 to this one, which covers every order and every tie.
+    fn get_max_initial_term(&self) -> u64 {
+        FIRST_TERM.0 + self.attempts.len() as u64
+    }
+
     /// Returns what the gateway does for the attempt at `index`.
     fn get_delegation(&self, index: usize) -> Delegation {
         match (self.attempts[index], self.defect) {
@@ -192,7 +195,7 @@ impl Model for Delegations {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let term_count = MAX_INITIAL_TERM - FIRST_TERM.0;
+        let term_count = self.get_max_initial_term() - FIRST_TERM.0;
         let combinations = 0..term_count.pow(self.attempts.len() as u32);
         // Node 0 or node 2 may have missed the first writer. Only node 0 differs from the others.
         let cases =
@@ -290,7 +293,8 @@ impl Model for Delegations {
             }
             Step::StandAgain { attempt: index } => {
                 let attempt = &mut state.attempts[index];
-                (attempt.term, attempt.phase) = (Term(MAX_INITIAL_TERM + 1), Phase::Electing);
+                (attempt.term, attempt.phase) =
+                    (Term(self.get_max_initial_term() + 1), Phase::Electing);
                 (attempt.votes, attempt.follower_mask) = ([None; NODE_COUNT], 0);
                 state.has_reelected = true;
                 self.record_term(&mut state, index);
