@@ -45,7 +45,8 @@ disk space. Separately, they took 31 s and 210 s. If the whole run exceeds 15 mi
 `broker_service`, `call_memory`, `log-store` and `page-core` each took 40 to 56 s.
 
 `.ci/run quick` took 247 s at a load of about 65, and 380 s at about 110. Its tests took 94 s and 85 s, and the rest was a build of every
-test target. It now builds only the targets that it runs.
+test target. It now builds only the targets that it runs. That form took 412 s at a load of about 90, of which 289 s were lints and a rebuild of
+the workspace, so its gain is not shown. `check_builds` alone took 247 s at that load.
 
 ## What failed
 
