@@ -125,7 +125,7 @@ define_causes! {
     "Run `walbroker timeline top`, then `walbroker timeline status` on the largest timelines.";
     StoreUnconfirmed, "store_unconfirmed", Degraded,
     "the node's uploads and checkpoints do not count, because no other log node verifies them",
-    "Start the log nodes that are down. In an upgrade from 0.3.0, upgrade a second one.";
+    "Start the log nodes that are down.";
     CatalogUnverified, "catalog_unverified", Degraded,
     "the node applies no catalog change, because too few other nodes find the next one in their object stores",
     "Start the nodes that are down, restore their access to the store, and check that all nodes use one bucket.";
