@@ -97,9 +97,12 @@ fn bytes_of_a_lagging_holder_are_served_although_the_remainder_is_gone() {
 
 /// A donor's refusal would otherwise hide its state.
 #[test]
-fn rebooted_replica_learns_the_commit_from_peers_that_cannot_read_its_missing_bytes() {
+fn rebooted_replica_learns_a_later_term_from_peers_that_cannot_read_its_missing_bytes() {
     let mut simulation = offload_beside_stopped_holder(Shutdown::PowerLoss, 20);
-    simulation.stop_node(BROKER, Shutdown::Crash);
+    simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+    simulation.run_seconds(5);
+    let term = simulation.get_progress(PEERS[0], TIMELINE).unwrap().term;
+    assert!(term.0 > 1);
     for node in PEERS {
         simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
     }
@@ -107,7 +110,7 @@ fn rebooted_replica_learns_the_commit_from_peers_that_cannot_read_its_missing_by
     simulation.wait_until(20, |simulation| {
         simulation
             .get_progress(HOLDER, TIMELINE)
-            .is_some_and(|progress| progress.commit_lsn == Lsn(HELD_BYTES))
+            .is_some_and(|progress| (progress.term, progress.commit_lsn) == (term, Lsn(HELD_BYTES)))
     });
 }
 
