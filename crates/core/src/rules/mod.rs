@@ -5,6 +5,7 @@ mod acceptor;
 mod commit;
 mod disk_budget;
 mod exclusion;
+mod group;
 mod lease;
 mod readmission;
 mod reconciliation;
@@ -18,6 +19,7 @@ pub use disk_budget::{
     compute_retention_allowance, compute_uncommitted_allowance, is_within_fair_share,
 };
 pub use exclusion::{Exclusion, Takeover};
+pub use group::{Digest, GroupStatus, ReplicaGroup};
 pub use lease::{HolderStatus, LeaseGrantor};
 pub use readmission::Readmission;
 pub use reconciliation::{Reconciliation, UnverifiedCause};

@@ -4,6 +4,7 @@
 //! sent, any number of times, and a writer can use any subset of its replies at any later time.
 
 mod exclusion;
+mod hibernation;
 
 use smallvec::SmallVec;
 use stateright::{Checker, Model, Property};
@@ -18,6 +19,9 @@ use walbroker_core::{
 };
 
 use self::exclusion::{ExclusionSettings, ExclusionStep};
+use self::hibernation::{
+    Comparison, HibernationDefect, HibernationSettings, HibernationStep, StoredGroup,
+};
 use crate::check_model;
 
 const LEAVING: usize = 2;
@@ -51,6 +55,7 @@ enum Defect {
     SkipOwnTakeover,
     TrustOwnTakeoverOnDamagedDisk,
     TrustOwnTakeoverAfterReturn,
+    Hibernation(HibernationDefect),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,6 +70,7 @@ struct Replication {
     has_move: bool,
     has_catch_up: bool,
     exclusion: Option<ExclusionSettings>,
+    hibernation: Option<HibernationSettings>,
     defect: Option<Defect>,
 }
 
@@ -73,6 +79,7 @@ struct Disk {
     acceptor: Acceptor,
     log: Log,
     takeover: Takeover,
+    stored_group: StoredGroup,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -114,6 +121,7 @@ struct State {
     snapshot: Option<Disk>,
     loss_count: u8,
     reboot_count: u8,
+    comparison: Option<Comparison>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -151,6 +159,7 @@ enum Step {
     },
     AdvanceCatalog,
     Exclusion(ExclusionStep),
+    Hibernation(HibernationStep),
     UpdateReplica {
         node: usize,
     },
@@ -172,11 +181,12 @@ fn get_membership(version: u32) -> Membership {
 }
 
 impl Disk {
-    fn new() -> Self {
+    fn new(node: usize) -> Self {
         Self {
             acceptor: Acceptor::new(Lsn(0)),
             log: Log::new(),
             takeover: Takeover::default(),
+            stored_group: StoredGroup::new(node, None),
         }
     }
 
@@ -377,6 +387,22 @@ impl Replication {
         Some(())
     }
 
+    /// Returns whether `replica` accepts an answer of `source`, which follows that donor's generations.
+    fn exchange_generations(
+        &self,
+        replica: &mut Replica,
+        source: &mut Replica,
+        [node, donor]: [usize; 2],
+    ) -> bool {
+        source.generations[node] = source.generations[node].merge(replica.generations[node]);
+        self.exclusion.is_none_or(|settings| {
+            if node != settings.node || settings.has_restarts {
+                self.raise_generations(replica, node, source.generations);
+            }
+            replica.generations[donor] <= source.generations[donor]
+        })
+    }
+
     fn fetch_byte(&self, state: &mut State, node: usize, donor: usize) -> Option<()> {
         let [replica, source] = state.replicas.get_disjoint_mut([node, donor]).ok()?;
         let are_peers = |version| {
@@ -387,16 +413,10 @@ impl Replication {
         (are_peers(replica.version) && are_peers(source.version)).then_some(())?;
         (replica.reconciliation.is_none() || !replica.generations[node].is_excluded())
             .then_some(())?;
-        source.generations[node] = source.generations[node].merge(replica.generations[node]);
+        self.exchange_generations(replica, source, [node, donor])
+            .then_some(())?;
         let mut answer = source.build_state();
         self.describe_exclusion(source, donor, &mut answer);
-        if let Some(settings) = self.exclusion {
-            // The donor's generations precede its answer, which is dropped if it is excluded.
-            if node != settings.node || settings.has_restarts {
-                self.raise_generations(replica, node, source.generations);
-            }
-            (replica.generations[donor] <= source.generations[donor]).then_some(())?;
-        }
         if replica.reconciliation.is_none() {
             self.start_takeover(replica, [node, donor], &answer);
         }
@@ -436,7 +456,7 @@ impl Replication {
         let mut disk = state
             .snapshot
             .take_if(|_| node == 0)
-            .unwrap_or_else(Disk::new);
+            .unwrap_or_else(|| Disk::new(node));
         if self
             .exclusion
             .is_some_and(|settings| settings.has_corruption)
@@ -462,6 +482,7 @@ impl Replication {
             };
             state.replicas[node].start_reconciliation(node, cause);
         }
+        self.restart_group(state, node);
     }
 
     /// Drops acknowledgements that can no longer raise a commit, which merges equivalent states.
@@ -509,8 +530,8 @@ impl Model for Replication {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let replica = Replica {
-            disk: Disk::new(),
+        let build_replica = |node| Replica {
+            disk: Disk::new(node),
             generations: Default::default(),
             version: 1,
             reconciliation: None,
@@ -523,7 +544,9 @@ impl Model for Replication {
                 votes: Box::default(),
             },
         };
-        let replicas = vec![replica; 3 + usize::from(self.has_move)];
+        let replicas = (0..3 + usize::from(self.has_move))
+            .map(build_replica)
+            .collect();
         let mut state = State {
             replicas,
             writers: vec![writer; self.terms.len()],
@@ -532,6 +555,7 @@ impl Model for Replication {
             snapshot: None,
             loss_count: 0,
             reboot_count: 0,
+            comparison: None,
         };
         // With an exclusion, the writer leads and the move has begun. More would take too long.
         if self.has_move && self.exclusion.is_some() {
@@ -584,7 +608,8 @@ impl Model for Replication {
         let mut causes = state
             .replicas
             .iter()
-            .filter_map(|replica| Some(replica.reconciliation.as_ref()?.cause));
+            .enumerate()
+            .filter_map(|(node, replica)| replica.find_unverified_cause(node));
         let may_lose_disk = loss_count < self.max_loss_count
             && causes.all(|cause| cause != UnverifiedCause::DiskUnverified);
         for (node, replica) in state.replicas.iter().enumerate() {
@@ -624,6 +649,12 @@ impl Model for Replication {
                     .then_some(Step::AdvanceCatalog),
             );
         }
+        steps.extend(
+            self.list_hibernation_steps(state)
+                .into_iter()
+                .map(Step::Hibernation),
+        );
+        steps.retain(|&step| self.is_step_enabled(state, step));
         if let Some(settings) = self.exclusion {
             steps.retain(|&step| !(settings.is_omitted)(step));
         }
@@ -646,6 +677,7 @@ impl Model for Replication {
             Step::LoseDisk { node } => self.lose_disk(&mut state, node),
             Step::AdvanceCatalog => state.version += 1,
             Step::Exclusion(step) => self.apply_exclusion_step(&mut state, step)?,
+            Step::Hibernation(step) => self.apply_hibernation_step(&mut state, step)?,
             Step::UpdateWriter { writer } => state.writers[writer].version = state.version,
             Step::UpdateReplica { node } => {
                 self.read_catalog(&mut state, node);
@@ -709,7 +741,7 @@ impl Model for Replication {
                     model.iter_leaders(state).all(|(_, _, log, commit)| {
                         !get_membership(state.version).has_quorum(|node| {
                             let replica = &state.replicas[node.0 as usize];
-                            replica.reconciliation.is_none()
+                            replica.find_unverified_cause(node.0 as usize).is_none()
                                 && get_membership(replica.version).contains(node)
                                 && !replica.disk.log.starts_with(&log[..commit])
                         })
@@ -748,6 +780,7 @@ const BASE: Replication = Replication {
     has_move: false,
     has_catch_up: false,
     exclusion: None,
+    hibernation: None,
     defect: None,
 };
 const RIVALS_WITH_WIPE: Replication = Replication {

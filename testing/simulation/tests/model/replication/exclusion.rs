@@ -53,12 +53,12 @@ pub(super) enum ExclusionStep {
     },
 }
 
-fn to_id(index: usize) -> NodeId {
+pub(super) fn to_id(index: usize) -> NodeId {
     NodeId(index as u32)
 }
 
 impl Replica {
-    fn find_exclusion(&self, node: usize) -> Option<Exclusion> {
+    pub(super) fn find_exclusion(&self, node: usize) -> Option<Exclusion> {
         Exclusion::find(&get_membership(self.version), to_id(node), |peer| {
             self.generations[peer.0 as usize]
         })
@@ -143,13 +143,34 @@ impl Replication {
         [node, donor]: [usize; 2],
         answer: &ReplicaState,
     ) {
+        if let Some(mut reconciliation) = replica.reconciliation.take() {
+            let own_takeover = self.get_extended_takeover(replica);
+            self.skip_member(
+                replica,
+                &mut reconciliation,
+                own_takeover,
+                [node, donor],
+                answer,
+            );
+            replica.reconciliation = Some(reconciliation);
+        }
+    }
+
+    /// Applies the rules for doing without a member to `reconciliation`, of `replica` or of its group.
+    pub(super) fn skip_member(
+        &self,
+        replica: &Replica,
+        reconciliation: &mut Reconciliation,
+        mut own_takeover: Option<Exclusion>,
+        [node, donor]: [usize; 2],
+        answer: &ReplicaState,
+    ) {
         let Some(settings) = self.exclusion else {
             return;
         };
         let mut exclusion = replica.find_exclusion(node);
         let mut answer = answer.clone();
         let mut generation = replica.generations[node];
-        let mut own_takeover = self.get_extended_takeover(replica);
         match self.defect {
             Some(Defect::SkipOwnTakeover) => own_takeover = exclusion,
             Some(Defect::TrustOwnTakeoverAfterReturn) => {
@@ -165,9 +186,6 @@ impl Replication {
             }
             _ => {}
         }
-        let Some(reconciliation) = &mut replica.reconciliation else {
-            return;
-        };
         if let Some(exclusion) = exclusion {
             reconciliation.record_takeover(exclusion, to_id(donor), &answer);
             if self.defect == Some(Defect::TrustOwnTakeoverOnDamagedDisk) {
@@ -290,13 +308,14 @@ impl Replication {
                 replica.disk.takeover = Takeover::new(replica.disk.takeover.completed);
                 replica.start_reconciliation(node, cause);
                 self.read_catalog(state, node);
+                self.restart_group(state, node);
             }
         }
         Some(())
     }
 }
 
-const ABSENT: ExclusionSettings = ExclusionSettings {
+pub(super) const ABSENT: ExclusionSettings = ExclusionSettings {
     node: LEAVING,
     max_epoch: 1,
     max_reboot_count: 0,
@@ -309,7 +328,7 @@ const ABSENT: ExclusionSettings = ExclusionSettings {
     is_omitted: |_| false,
 };
 
-const fn build_model(
+pub(super) const fn build_model(
     terms: &'static [u64],
     has_restore: bool,
     settings: ExclusionSettings,
@@ -323,11 +342,11 @@ const fn build_model(
     }
 }
 
-const REBOOTING: ExclusionSettings = ExclusionSettings {
+pub(super) const REBOOTING: ExclusionSettings = ExclusionSettings {
     max_reboot_count: 1,
     ..ABSENT
 };
-const RETURNING: ExclusionSettings = ExclusionSettings {
+pub(super) const RETURNING: ExclusionSettings = ExclusionSettings {
     max_epoch: 2,
     ..ABSENT
 };
@@ -378,14 +397,14 @@ const TWO_WIPES: Replication = Replication {
     ..RETURN
 };
 
-const RESTARTING: ExclusionSettings = ExclusionSettings {
+pub(super) const RESTARTING: ExclusionSettings = ExclusionSettings {
     has_restarts: true,
     ..RETURNING
 };
 const RESTART: Replication = build_model(&[1], false, RESTARTING);
 
 /// The writer leads, and the catalog has an exclusion that no node has read.
-const ELECTION_AND_EXCLUSION: &[Step] = &[
+pub(super) const ELECTION_AND_EXCLUSION: &[Step] = &[
     Step::Vote { writer: 0, node: 0 },
     Step::Vote { writer: 0, node: 2 },
     Step::CountQuorum {
@@ -434,7 +453,7 @@ fn exclusion_is_safe_with_empty_old_and_corrupt_disks() {
     }
 }
 
-fn add_undetected_restore(model: Replication) -> Replication {
+pub(super) fn add_undetected_restore(model: Replication) -> Replication {
     Replication {
         has_restore: true,
         exclusion: model.exclusion.map(|settings| ExclusionSettings {
@@ -523,7 +542,7 @@ fn build_restart_during_move(
 }
 
 /// These steps give the writer further copies of the replies that an append gives it.
-fn is_repeated_reply(step: Step) -> bool {
+pub(super) fn is_repeated_reply(step: Step) -> bool {
     matches!(
         step,
         Step::ReportState { .. }
