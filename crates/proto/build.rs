@@ -7,9 +7,11 @@ use std::{env, fs};
 use prost::Message;
 
 /// Large and rare variants, boxed to keep the frequent messages small.
-const BOXED_FIELDS: [&str; 7] = [
+const BOXED_FIELDS: [&str; 9] = [
     ".walbroker.v1.LogRequest.body.elected",
     ".walbroker.v1.LogRequest.body.fetch",
+    ".walbroker.v1.LogRequest.body.compare_range",
+    ".walbroker.v1.LogResponse.body.range_compared",
     ".walbroker.v1.LogResponse.body.voted",
     ".walbroker.v1.LogResponse.body.state",
     ".walbroker.v1.LogResponse.body.fetched",

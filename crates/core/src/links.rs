@@ -119,6 +119,14 @@ impl Links {
         self.links.get(&node).is_some_and(|link| link.is_open)
     }
 
+    /// Iterates over the nodes with an open session.
+    pub fn iter_open_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.links
+            .iter()
+            .filter(|(_, link)| link.is_open)
+            .map(|(&node, _)| node)
+    }
+
     /// Queues a request. Returns false, and discards it, if no session with `node` is open.
     pub fn send_request(&mut self, node: NodeId, timeline: TimelineId, body: RequestBody) -> bool {
         let Some(link) = self.links.get_mut(&node).filter(|link| link.is_open) else {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use walbroker_catalog::ConsumerSpec;
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::protocol::{Candidacy, Refusal, RequestBody, RequestTag, SessionRole};
 use walbroker_core::{FormatLevel, NodeId, TenantId, WriterKind};
 
@@ -35,10 +35,10 @@ impl TrustedTenants {
 }
 
 /// A tenant's session cannot distinguish another tenant's timeline from an unknown one.
-pub(super) fn is_visible(replica: &Replica, role: SessionRole) -> bool {
+pub(super) fn is_visible(spec: &TimelineSpec, role: SessionRole) -> bool {
     match role {
         SessionRole::Client { tenant } | SessionRole::Consumer { tenant, .. } => {
-            tenant.is_none_or(|tenant| tenant == replica.spec.tenant)
+            tenant.is_none_or(|tenant| tenant == spec.tenant)
         }
         SessionRole::Peer { .. } => true,
     }
@@ -51,7 +51,7 @@ pub(super) fn authorize_request(
     body: &RequestBody,
     is_permitted_consumer: impl Fn(NodeId) -> bool,
 ) -> Result<(), Refusal> {
-    if !is_visible(replica, role) {
+    if !is_visible(&replica.spec, role) {
         return Err(Refusal::UnknownTimeline);
     }
     let unassigned_node = match (role, body) {

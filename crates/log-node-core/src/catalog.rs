@@ -97,6 +97,7 @@ impl LogNode {
         for timeline in
             catalog.list_consumer_changes(previous.unwrap_or(&empty), self.context.catalog_version)
         {
+            self.wake_replica(timeline);
             if let (Some(spec), Some(replica)) = (
                 catalog.get_timeline(timeline),
                 self.replicas.get_replica(timeline),
@@ -148,6 +149,11 @@ impl LogNode {
         let mut timelines = Vec::new();
         if previous.is_none() {
             timelines.extend(self.replicas.iter_replicas().map(|replica| replica.spec.id));
+            timelines.extend(
+                self.hibernating
+                    .iter_records()
+                    .map(|(timeline, _)| timeline),
+            );
         }
         let empty = Catalog::default();
         let specs = catalog.iter_changed_specs(previous.unwrap_or(&empty));
@@ -222,6 +228,18 @@ impl LogNode {
 
     /// Makes the replica of `timeline` match `applied_catalog`. It is idempotent.
     fn apply_timeline(&mut self, timeline: TimelineId) {
+        if let (Some(record), Some(catalog)) =
+            (self.hibernating.get_record(timeline), &self.applied_catalog)
+        {
+            let spec = catalog.get_timeline(timeline);
+            if spec == Some(&record.decode_metadata().spec) {
+                let context = &mut self.context;
+                return context
+                    .observations
+                    .track_timeline(context.now, timeline, spec);
+            }
+            self.wake_replica(timeline);
+        }
         let (context, Some(catalog)) = (&mut self.context, &self.applied_catalog) else {
             return;
         };

@@ -1,6 +1,7 @@
 //! The state that all replicas of a node share.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use walbroker_catalog::TimelineSpec;
 use walbroker_client_core::writer::{Writer, WriterSettings};
@@ -22,6 +23,7 @@ use super::disk_queue::{BatchNumber, DiskQueue, Output};
 use super::exclusion::ExclusionState;
 use super::fetches::FetchQueue;
 use super::health::{OffloadHealth, PeerProcess, StoreHealth};
+use super::hibernation::ShardWatches;
 use super::holds::Holds;
 use super::metadata::TailExtent;
 use super::observations::Observations;
@@ -61,6 +63,7 @@ pub(super) struct Context {
     pub(super) metadata_batch: BatchNumber,
     pub(super) peers: PeerTable<PeerProcess>,
     pub(super) exclusion: ExclusionState,
+    pub(super) watches: ShardWatches,
     pub(super) store: StoreHealth,
     pub(super) reads: ReadQueue,
     pub(super) fetches: FetchQueue,
@@ -117,6 +120,7 @@ impl Context {
             metadata_batch: BatchNumber::default(),
             peers: PeerTable::new(now, LOG_NODE_PEER_TIMEOUTS),
             exclusion: ExclusionState::default(),
+            watches: ShardWatches::default(),
             store: StoreHealth::default(),
             reads: ReadQueue::default(),
             fetches: FetchQueue::new(identity.node, settings.transfer_bytes),
@@ -146,6 +150,20 @@ impl Context {
     pub(super) fn allocate_id(&mut self) -> u64 {
         self.last_id = self.last_id.wrapping_add(1);
         self.last_id
+    }
+
+    /// Older formats cannot store hibernation, and older peers cannot compare groups.
+    pub(super) fn get_hibernation_delay(&self) -> Option<Duration> {
+        self.settings
+            .hibernation_delay
+            .filter(|_| !self.is_draining && self.format_level >= FormatLevel::TAGGED)
+    }
+
+    pub(super) fn connect_members(&mut self, membership: &Membership) {
+        for peer in membership.iter_nodes() {
+            self.writer.links_mut().connect_node(peer);
+            self.peers.track_peer(self.now, peer);
+        }
     }
 
     pub(super) fn is_disk_stalled(&self) -> bool {

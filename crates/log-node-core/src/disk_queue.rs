@@ -56,6 +56,10 @@ impl DiskQueue {
         self.writing_batch.as_ref().map(|(start, _)| *start)
     }
 
+    pub(super) fn is_durable(&self, number: BatchNumber) -> bool {
+        number.0 + u64::from(self.writing_batch.is_some()) <= self.sealed_count
+    }
+
     /// Returns the outputs that wait for batch `number`, or `None` if it is durable.
     pub(super) fn find_waiting_outputs(&mut self, number: BatchNumber) -> Option<&mut Vec<Output>> {
         if number.0 > self.sealed_count {

@@ -17,6 +17,7 @@ use super::authorization::{authorize_request, is_follower_request, is_visible};
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
+use super::replica_table::ReplicaIndex;
 use super::{LogNode, SessionId};
 
 /// Beyond either limit, a request for an unknown timeline is refused, and its sender retries.
@@ -102,6 +103,7 @@ impl LogNode {
     pub fn close_session(&mut self, session: SessionId) {
         self.context.sessions.deferred_hellos.remove(&session);
         self.context.admission.remove_session(session);
+        self.context.watches.remove_session(session);
         let Some(closed) = self.context.sessions.remove_session(session) else {
             return;
         };
@@ -158,9 +160,15 @@ impl LogNode {
         let indexes = (self.replicas).find_indexes(requests.iter().map(|request| request.timeline));
         for (position, Request { timeline, body }) in requests.into_iter().enumerate() {
             self.replicas.prefetch_ahead(&indexes, position);
-            if let RequestBody::Credit(byte_count) = body {
-                self.add_credit(session, byte_count);
+            if self.handle_session_request(session, role, &body) {
                 continue;
+            }
+            let mut index = indexes[position];
+            if index == ReplicaIndex::NONE {
+                if !self.wake_for_request(role, timeline, &body) {
+                    continue;
+                }
+                index = self.replicas.find_index(timeline);
             }
             if self.is_early_request(role, timeline, &body) {
                 self.context.needs_catalog = true;
@@ -169,7 +177,7 @@ impl LogNode {
                 continue;
             }
             let (context, tag) = (&mut self.context, body.get_tag());
-            let result = self.replicas.update_at(indexes[position], |replica| {
+            let result = self.replicas.update_at(index, |replica| {
                 let is_former_owner = |node| {
                     let move_time = self.former_owners.get(&(replica.spec.consumer, node));
                     move_time.is_some_and(|&move_time| now - move_time < HANDOVER_TIMEOUT)
@@ -186,6 +194,9 @@ impl LogNode {
                         || (is_follower_request(replica, &body) && is_page_server(node))
                 };
                 authorize_request(replica, context, role, &body, is_permitted_consumer)?;
+                if matches!(role, SessionRole::Client { .. }) {
+                    replica.record_client_request(now);
+                }
                 dispatch_request(replica, context, session, role, body)
             });
             if let Err(refusal) = result.unwrap_or(Err(Refusal::UnknownTimeline)) {
@@ -193,14 +204,14 @@ impl LogNode {
                 if let (Refusal::Unverified, RequestTag::Write(term), SessionRole::Client { .. }) =
                     (&refusal, tag, role)
                 {
-                    (self.replicas).update_at(indexes[position], |replica| {
+                    self.replicas.update_at(index, |replica| {
                         replica.record_refused_writer(session, term)
                     });
                 }
                 // Clients match these by their order, so a refusal must not overtake a state.
                 let replica = self.replicas.get_replica(timeline);
                 let batch = (replica
-                    .filter(|it| tag == RequestTag::GetState && is_visible(it, role)))
+                    .filter(|it| tag == RequestTag::GetState && is_visible(&it.spec, role)))
                 .map_or_else(BatchNumber::default, Replica::get_last_batch);
                 refuse_request(context, batch, session, timeline, Refused { tag, refusal });
             }
@@ -208,6 +219,26 @@ impl LogNode {
         if let Some(counts) = counts {
             self.context.admission.charge_requests(session, counts);
         }
+    }
+
+    /// Handles `body` and returns true if it concerns no single timeline, and `role` may send it.
+    fn handle_session_request(
+        &mut self,
+        session: SessionId,
+        role: SessionRole,
+        body: &RequestBody,
+    ) -> bool {
+        match (body, role) {
+            (&RequestBody::Credit(byte_count), _) => self.add_credit(session, byte_count),
+            (RequestBody::CompareRange(request), SessionRole::Peer { .. }) => {
+                self.handle_compare_range(session, request)
+            }
+            (&RequestBody::WatchShard(shard), SessionRole::Consumer { tenant: None, .. }) => {
+                self.context.watches.add_watch(session, shard)
+            }
+            _ => return false,
+        }
+        true
     }
 
     /// A consumer can learn of a new timeline moments before its replicas do. A refusal
@@ -234,7 +265,7 @@ impl LogNode {
     fn has_visible_replica(&self, role: SessionRole, timeline: TimelineId) -> bool {
         self.replicas
             .get_replica(timeline)
-            .is_some_and(|replica| is_visible(replica, role))
+            .is_some_and(|replica| is_visible(&replica.spec, role))
     }
 
     /// Handles the early requests whose timeline has appeared, and refuses the expired ones.
@@ -274,6 +305,7 @@ impl LogNode {
         let is_opened = event == LinkEvent::Opened;
         if !matches!(event, LinkEvent::Responses(_)) {
             self.context.peers.set_connected(peer, is_opened);
+            self.restart_group_comparisons(peer);
             let timelines: Vec<_> = (self.replicas.iter_unsettled())
                 .filter(|replica| replica.is_catching_up_with(peer))
                 .map(|replica| replica.spec.id)
@@ -306,6 +338,10 @@ impl LogNode {
                     state.upload_limit = heartbeat.upload_limit;
                     state.disk_budget_bytes = heartbeat.load.disk_budget_bytes;
                 }
+                Response::Reply {
+                    body: ReplyBody::RangeCompared(answer),
+                    ..
+                } => self.handle_range_compared(peer, &answer),
                 Response::Reply { timeline, mut body } => {
                     if let ReplyBody::Fetched(fetched) = &mut body {
                         self.clear_outdated_claim(timeline, &mut fetched.state);

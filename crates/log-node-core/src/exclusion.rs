@@ -90,8 +90,10 @@ impl ExclusionState {
         }
     }
 
-    pub(super) fn get_last_exclusion(&self, node: NodeId) -> Generation {
-        (self.last_exclusions.get(&node)).map_or(Generation::default(), |entry| entry.0)
+    /// Extends a completed `takeover` over the excluded node's restarts, which leave it valid.
+    pub(super) fn extend_takeover(&self, takeover: Exclusion) -> Exclusion {
+        let last = self.last_exclusions.get(&takeover.node);
+        takeover.extend_to(last.map_or(Generation::default(), |entry| entry.0))
     }
 
     pub(super) fn get_exclusion_time(&self, node: NodeId) -> Instant {

@@ -149,10 +149,18 @@ impl LogNode {
     pub fn list_trimmed_segments(
         &self,
     ) -> Vec<(TimelineId, std::ops::Range<walbroker_core::SegmentIndex>)> {
-        let ranges = self.replicas.iter_replicas().map(|replica| {
-            let [start, end] = [replica.spec.start_lsn, replica.build_progress().start_lsn]
-                .map(|lsn| replica.spec.segment_size.get_index(lsn));
-            (replica.spec.id, start..end)
+        let awake = self
+            .replicas
+            .iter_replicas()
+            .map(|replica| (replica.spec, replica.build_progress().start_lsn));
+        let hibernating = self
+            .hibernating
+            .iter_records()
+            .map(|(_, record)| (record.decode_metadata().spec, record.stored_range.start));
+        let ranges = awake.chain(hibernating).map(|(spec, trimmed_lsn)| {
+            let [start, end] =
+                [spec.start_lsn, trimmed_lsn].map(|lsn| spec.segment_size.get_index(lsn));
+            (spec.id, start..end)
         });
         ranges.filter(|(_, range)| !range.is_empty()).collect()
     }

@@ -13,6 +13,7 @@ mod dispatch;
 mod exclusion;
 mod fetches;
 mod health;
+mod hibernation;
 mod holds;
 mod inspection;
 mod log;
@@ -60,6 +61,7 @@ pub use self::authorization::TrustedTenants;
 use self::catalog::OutdatedTimelines;
 use self::catch_up::Priority;
 use self::context::Context;
+use self::hibernation::HibernationTable;
 pub use self::inspection::RefusalCounts;
 pub use self::metadata::MetadataError;
 use self::metadata::{NodeMetadata, encode_metadata};
@@ -95,7 +97,9 @@ const MAX_DRAIN_DURATION: Duration = Duration::from_secs(2);
 pub struct LogNode {
     identity: NodeIdentity,
     context: Context,
+    /// The replicas that are awake.
     replicas: ReplicaTable,
+    hibernating: HibernationTable,
     /// The catalog that `replicas` match apart from `outdated`, unless this process has applied none.
     applied_catalog: Option<Catalog>,
     outdated: OutdatedTimelines,
@@ -124,6 +128,7 @@ impl LogNode {
                 catalog_batch_id: self.catalog_batch_id,
                 catalog_epoch: context.exclusion.get_catalog_epoch(),
                 applied_exclusions: context.exclusion.list_applied_exclusions(),
+                groups: self.hibernating.list_group_metadata(),
             });
             context
                 .disk
@@ -144,6 +149,7 @@ impl LogNode {
     pub fn has_write_batch(&self) -> bool {
         let disk = &self.context.disk;
         let has_changes = !disk.open_batch.replicas.is_empty()
+            || !disk.open_batch.operations.is_empty()
             || self.context.metadata_batch == disk.get_open_number();
         has_changes && disk.get_write_start().is_none()
     }
@@ -218,6 +224,7 @@ impl LogNode {
             return Some(action);
         }
         self.end_closed_streams();
+        self.start_new_watches();
         self.admit_transfers();
         let needs_catalog = std::mem::take(&mut self.context.needs_catalog);
         self.context
@@ -449,6 +456,7 @@ impl LogNode {
         read: PendingRead,
         update: impl FnOnce(&mut Replica, &mut Context, PendingRead),
     ) {
+        self.wake_replica(read.timeline);
         if self.replicas.get_replica(read.timeline).is_none() {
             return replica::refuse_read(&mut self.context, &read, Refusal::UnknownTimeline);
         }

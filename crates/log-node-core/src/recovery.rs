@@ -7,7 +7,8 @@ use walbroker_core::storage::{DiskVerification, StoredState};
 use walbroker_core::{ClusterId, Instant, NodeId};
 
 use super::context::Context;
-use super::metadata::{NodeMetadata, decode_metadata};
+use super::hibernation::Record;
+use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata};
 use super::offload::Offloader;
 use super::replica::Replica;
 use super::sweep::Sweep;
@@ -71,6 +72,7 @@ impl LogNode {
             identity,
             context,
             replicas: Default::default(),
+            hibernating: Default::default(),
             applied_catalog: None,
             outdated: Default::default(),
             catalog_batch_id: metadata.catalog_batch_id,
@@ -86,11 +88,41 @@ impl LogNode {
                 .chain([(identity.node, generation)]),
         );
         for stored in stored.timelines {
-            let metadata = decode_metadata(&stored.metadata)?;
-            let range = Some(stored.start_lsn..stored.end_lsn);
-            (node.replicas).insert_replica(|index| {
-                Replica::restore(&mut node.context, index, metadata, range)
-            });
+            let metadata = decode_metadata::<ReplicaMetadata>(&stored.metadata)?;
+            let (context, stored_range) = (&mut node.context, stored.start_lsn..stored.end_lsn);
+            if metadata.hibernation_generation.is_some() {
+                let record = Record {
+                    metadata: stored.metadata,
+                    stored_range,
+                    last_writer_time: now,
+                };
+                node.hibernating.restore_replica(context, &metadata, record);
+            } else {
+                node.replicas.insert_replica(|index| {
+                    Replica::restore(context, index, metadata, Some(stored_range))
+                });
+            }
+        }
+        node.hibernating
+            .restore_groups(&node.context, &metadata.groups);
+        let unverified_cause = match verification {
+            // A node's first disk has no predecessor whose promises it could lack.
+            _ if generation.0 <= 1 => None,
+            DiskVerification::Verified => None,
+            DiskVerification::Rebooted => Some(UnverifiedCause::Rebooted),
+            DiskVerification::Torn => Some(UnverifiedCause::Torn),
+            DiskVerification::Damaged => Some(UnverifiedCause::DiskUnverified),
+        };
+        // This precedes every wake-up, which takes the status of the replica's group.
+        if let Some(cause) = unverified_cause {
+            node.hibernating.mark_unverified(&mut node.context, cause);
+        }
+        // After damage or a recovery, a record may describe a replica that has work to do.
+        if verification == DiskVerification::Damaged
+            || is_store_recovered
+            || settings.hibernation_delay.is_none()
+        {
+            node.wake_matching(usize::MAX, |_| true);
         }
         node.outdated.is_store_recovered = is_store_recovered;
         // A damaged disk may have lost replicas, which would then pass for new timelines.
@@ -99,13 +131,7 @@ impl LogNode {
         }
         node.handle_catalog(now, catalog);
         node.context.restore_admission(metadata.catalog_epoch);
-        // A node's first disk has no predecessor whose promises it could lack.
-        if verification != DiskVerification::Verified && generation.0 > 1 {
-            let cause = match verification {
-                DiskVerification::Rebooted => UnverifiedCause::Rebooted,
-                DiskVerification::Torn => UnverifiedCause::Torn,
-                _ => UnverifiedCause::DiskUnverified,
-            };
+        if let Some(cause) = unverified_cause {
             // An old disk can refer to objects that a later generation has deleted.
             let tails = &mut node.context.tails;
             tails.set_suspects(now, tails.list_objects());

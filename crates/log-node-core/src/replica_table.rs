@@ -22,7 +22,7 @@ pub(super) struct ReplicaIndex(u32);
 
 impl ReplicaIndex {
     /// Names no replica.
-    const NONE: Self = Self(u32::MAX);
+    pub(super) const NONE: Self = Self(u32::MAX);
 }
 
 /// One of `count` equal parts of the table.
@@ -75,7 +75,7 @@ impl ReplicaTable {
             .collect()
     }
 
-    fn find_index(&self, timeline: TimelineId) -> ReplicaIndex {
+    pub(super) fn find_index(&self, timeline: TimelineId) -> ReplicaIndex {
         (self.indexes.get(&timeline).copied()).unwrap_or(ReplicaIndex::NONE)
     }
 
@@ -91,6 +91,12 @@ impl ReplicaTable {
 
     pub(super) fn iter_unsettled(&self) -> impl Iterator<Item = &Replica> {
         (self.unsettled.ones()).filter_map(|position| self.replicas[position].as_deref())
+    }
+
+    pub(super) fn iter_settled(&self, slice: Slice) -> impl Iterator<Item = &Replica> {
+        self.get_positions(slice)
+            .filter(|&position| !self.unsettled.contains(position))
+            .filter_map(|position| self.replicas[position].as_deref())
     }
 
     /// Returns whether every replica that is marked as settled satisfies `predicate`.

@@ -37,6 +37,11 @@ pub struct LogNodeSettings {
     /// The limit on parallel uploads, each of which takes a connection.
     pub max_upload_count: usize,
     pub max_session_count: usize,
+    /// How long a replica must be without a client's request before it hibernates, and then costs
+    /// nothing in a failure. It is off by default, because the broker's health and views take a
+    /// timeline without reports for one without replicas. Turn it on once they know of hibernation.
+    /// See `journal/hibernation.md`.
+    pub hibernation_delay: Option<Duration>,
 }
 
 impl Default for LogNodeSettings {
@@ -52,6 +57,7 @@ impl Default for LogNodeSettings {
             transfer_bytes: 32 << 20,
             max_upload_count: 256,
             max_session_count: 16_384,
+            hibernation_delay: None,
         }
     }
 }

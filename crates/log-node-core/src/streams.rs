@@ -244,6 +244,17 @@ impl Streams {
         });
     }
 
+    pub(super) fn iter_sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.streams.iter().map(|stream| stream.session)
+    }
+
+    /// Ends [`EPOCH_TIMEOUT`], which would otherwise start again at each wake-up and might never pass.
+    pub(super) fn expire_epoch(&mut self) {
+        self.epoch_holder = EpochHolder::Absent {
+            since: Instant::ZERO,
+        };
+    }
+
     /// Returns one of `sessions` that has a stream or holds the epoch.
     pub(super) fn find_session(&self, sessions: &FxHashSet<SessionId>) -> Option<SessionId> {
         let holder = match self.epoch_holder {

@@ -78,7 +78,7 @@ impl LogNode {
             ..
         } = self.context.disk_usage;
         let load = NodeLoad {
-            timeline_count: self.replicas.get_count() as u32,
+            timeline_count: self.get_replica_count() as u32,
             stream_count: self.context.stream_count,
             disk_used_bytes: used_bytes,
             disk_budget_bytes: budget_bytes,
@@ -86,16 +86,20 @@ impl LogNode {
         };
         NodeStatistics {
             load,
-            retained_bytes: self.replicas.get_retained_bytes(),
+            retained_bytes: self.replicas.get_retained_bytes()
+                + self.hibernating.get_retained_bytes(),
             ..self.sweep.statistics
         }
+    }
+
+    fn get_replica_count(&self) -> usize {
+        self.replicas.get_count() + self.hibernating.get_count()
     }
 
     /// Fills the gauges before the first sweep, so that a wiped node never appears verified.
     pub(super) fn initialize_statistics(&mut self) {
         self.update_statistics();
-        self.sweep.recovery_start_time =
-            (self.replicas.get_count() > 0).then_some(self.context.now);
+        self.sweep.recovery_start_time = (self.get_replica_count() > 0).then_some(self.context.now);
     }
 
     pub(super) fn send_heartbeats(&mut self) {
@@ -146,6 +150,7 @@ impl LogNode {
     /// A settled replica adds nothing to these gauges.
     fn update_statistics(&mut self) {
         self.sweep.statistics = NodeStatistics::default();
+        self.sweep.statistics.load.unverified_count = self.hibernating.count_unverified() as u32;
         for replica in self.replicas.iter_unsettled() {
             replica.add_statistics(self.context.now, &mut self.sweep.statistics);
         }
@@ -174,6 +179,7 @@ impl LogNode {
         (self.replicas).update_each(&indexes, |replica| {
             replica.run_maintenance(&mut self.context)
         });
+        self.maintain_hibernation(slice);
         if slice.number + 1 < slice.count {
             return;
         }

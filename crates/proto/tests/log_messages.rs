@@ -9,7 +9,7 @@ use proptest::test_runner::RngSeed;
 use prost::Message;
 use walbroker_core::progress::{Incarnation, LeasePromise, NodeLoad, Progress};
 use walbroker_core::protocol::*;
-use walbroker_core::rules::Exclusion;
+use walbroker_core::rules::{Digest, Exclusion, GroupStatus};
 use walbroker_core::*;
 use walbroker_proto::log::{
     BatchItem, Convert, FrameItem, MAX_MESSAGE_BYTES, MalformedMessage, decode_frames,
@@ -114,6 +114,36 @@ impl Samples {
         }
     }
 
+    fn build_group_range(&self) -> GroupRange {
+        let [first, second, third, ..] = self.numbers;
+        GroupRange {
+            members: [first, second, third].map(|number| NodeId(number as u32)),
+            comparison_id: first,
+            range: KeyRange::new(second << 8, 56).unwrap(),
+        }
+    }
+
+    fn build_comparison_replies(&self) -> [ReplyBody; 3] {
+        let state = self.build_state();
+        let digests = vec![Digest(self.build_timeline().into()); MAX_LISTED_DIGEST_COUNT];
+        [
+            RangeDifference::Equal,
+            RangeDifference::Large,
+            RangeDifference::Digests(digests),
+        ]
+        .map(|difference| {
+            ReplyBody::RangeCompared(Box::new(RangeCompared {
+                target: self.build_group_range(),
+                status: GroupStatus {
+                    is_verified: self.get_flag(0),
+                    exclusion: state.exclusion,
+                    takeover: state.takeover,
+                },
+                difference,
+            }))
+        })
+    }
+
     fn build_requests(&self) -> Vec<Request> {
         let ReplicaState {
             membership_version,
@@ -200,6 +230,11 @@ impl Samples {
                 end_lsn: commit_lsn,
             }),
             RequestBody::Uploaded(lsn),
+            RequestBody::WatchShard(ShardId(self.numbers[0] as u32)),
+            RequestBody::CompareRange(Box::new(CompareRange {
+                target: self.build_group_range(),
+                digest: Digest(self.build_timeline().into()),
+            })),
             RequestBody::Forwarded(self.data.clone()),
         ];
         let timeline = self.build_timeline();
@@ -237,6 +272,7 @@ impl Samples {
             Refusal::PermissionDenied,
             Refusal::UntrustedTenant(TenantId(7)),
             Refusal::Unverified,
+            Refusal::Hibernating,
             Refusal::StaleMembership(Membership {
                 version,
                 members: [3, 0, 2].map(NodeId),
@@ -355,6 +391,8 @@ impl Samples {
         };
         bodies
             .into_iter()
+            .chain(self.build_comparison_replies())
+            .chain([ReplyBody::Active])
             .chain(
                 refusals
                     .map(|(refusal, tag)| ReplyBody::Refused(Box::new(Refused { tag, refusal }))),
@@ -554,14 +592,20 @@ fn every_variant_is_negotiated_or_known_to_the_first_release() {
     for refusal in samples.build_refusals() {
         let wire: v1::LogRefusal = refusal.clone().into_wire();
         let field_number = get_field_number(|buffer| wire.reason.unwrap().encode(buffer));
-        assert!(field_number <= 15, "{refusal:?}");
+        assert!(
+            field_number <= 15 || refusal == Refusal::Hibernating,
+            "{refusal:?}"
+        );
     }
     for request in samples.build_requests() {
         let wire: v1::LogRequest = request.clone().into_wire();
         let field_number = get_field_number(|buffer| wire.body.unwrap().encode(buffer));
         let is_negotiated = matches!(
             request.body,
-            RequestBody::Reserve(_) | RequestBody::Forwarded(_)
+            RequestBody::Reserve(_)
+                | RequestBody::Forwarded(_)
+                | RequestBody::CompareRange(_)
+                | RequestBody::WatchShard(_)
         );
         assert!(field_number <= 13 || is_negotiated, "{request:?}");
     }
@@ -572,7 +616,7 @@ fn every_variant_is_negotiated_or_known_to_the_first_release() {
             response,
             Response::Credit(_)
                 | Response::Reply {
-                    body: ReplyBody::Reserved(_),
+                    body: ReplyBody::Reserved(_) | ReplyBody::RangeCompared(_) | ReplyBody::Active,
                     ..
                 }
         );

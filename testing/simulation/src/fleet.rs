@@ -114,6 +114,7 @@ impl Simulation {
 
     /// Makes `writer` start to seal the timeline.
     pub fn seal_timeline(&mut self, writer: NodeId, timeline: TimelineId) {
+        self.world.history.seal_attempts.insert(timeline);
         self.send_input(writer, Input::Seal(timeline));
     }
 
@@ -298,12 +299,12 @@ impl Simulation {
             .get_source(timeline)
     }
 
-    /// Returns the last progress that the log node's running process has published.
+    /// Returns the last progress that the log node's running process has published, or that of its
+    /// hibernating replica.
     pub fn get_progress(&self, node: NodeId, timeline: TimelineId) -> Option<Progress> {
-        self.find_process::<LogNodeProcess>(node)?
-            .published
-            .get(&timeline)
-            .copied()
+        let process = self.find_process::<LogNodeProcess>(node)?;
+        let hibernating = process.node.find_hibernating_progress(timeline);
+        hibernating.or(process.published.get(&timeline).copied())
     }
 
     /// Returns the log node's `max_upload_wait_seconds`.

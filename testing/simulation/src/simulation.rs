@@ -65,6 +65,12 @@ impl Default for SimulationSettings {
     }
 }
 
+impl SimulationSettings {
+    pub(crate) fn has_hibernation(&self) -> bool {
+        self.log_node.hibernation_delay.is_some()
+    }
+}
+
 /// A simulated fleet. Every method that advances time panics if a promise is violated.
 pub struct Simulation {
     pub(crate) world: World,

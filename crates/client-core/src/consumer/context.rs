@@ -1,13 +1,15 @@
 //! The state that all streams of a consumer share.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use walbroker_core::flow::TokenBucket;
 use walbroker_core::links::Links;
 use walbroker_core::protocol::{RequestBody, Subscribe};
-use walbroker_core::{CatalogVersion, Instant, Lsn, NodeId, StreamEpoch, Term, TimelineId};
+use walbroker_core::{
+    CatalogVersion, Instant, Lsn, NodeId, ShardId, StreamEpoch, Term, TimelineId,
+};
 
 use super::hedge::HedgeBudget;
 use super::lease::{Arrivals, Lease, Role};
@@ -67,6 +69,8 @@ pub(super) struct Context {
     /// The time for which the consumer has been receiving. It excludes the consumer's own pauses.
     pub(super) now: Instant,
     pub(super) links: Links,
+    /// The shards of all timelines so far, or `None` if replicas may not end streams by hibernating.
+    pub(super) watched_shards: Option<BTreeSet<ShardId>>,
     pub(super) nodes: NodeTable,
     /// Those of the batch that is being handled.
     pub(super) arrivals: Arrivals,

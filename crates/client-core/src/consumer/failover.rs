@@ -55,7 +55,7 @@ impl Member {
 impl Stream {
     /// Takes the next step towards two working sources. It is idempotent.
     pub(super) fn review_sources(&mut self, context: &mut Context) {
-        if self.state != StreamState::Active {
+        if self.state != StreamState::Active || self.is_hibernating() {
             return;
         }
         let is_starved = self.check_starvation(context);
@@ -77,6 +77,8 @@ impl Stream {
             context.needs_sweep = true;
         } else if !has_working_source {
             self.continue_round(context);
+        } else if self.count_hibernating_members() > 0 && !is_starved {
+            // The other source is about to hibernate too.
         } else if let Some((slot, reason)) = self.find_faulty_slot(context) {
             self.repair_slot(context, slot, reason);
         } else if is_starved {
@@ -101,7 +103,10 @@ impl Stream {
         let sources = self
             .iter_leases()
             .filter(|it| context.is_responsive(it.node));
-        match (self.state, sources.count()) {
+        match (
+            self.state,
+            sources.count() + self.count_hibernating_members(),
+        ) {
             (StreamState::Active, 0) if !self.is_follower() => counts.unsourced_count += 1,
             (StreamState::Active, 0 | 1) => counts.single_source_count += 1,
             _ => {}
@@ -405,7 +410,12 @@ impl Stream {
             };
             // A pause or an election ends a lease without a fault of its source.
             let is_new = !self.sources.contains(&Some(member.node));
-            let defects = (node.is_slow, node.is_recovering, member.failure_count);
+            let defects = (
+                member.is_hibernating,
+                node.is_slow,
+                node.is_recovering,
+                member.failure_count,
+            );
             ((defects, is_new), cost, member.node)
         };
         (self.members.iter())

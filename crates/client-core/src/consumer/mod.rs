@@ -6,6 +6,7 @@
 mod context;
 mod failover;
 mod hedge;
+mod hibernation;
 mod lease;
 mod nodes;
 mod output;
@@ -95,6 +96,7 @@ impl Consumer {
         for node in spec.membership.members {
             self.context.add_member(node);
         }
+        self.context.watch_shard(spec);
         let mut stream = Stream::new(spec, claim, lsn, term);
         stream.durable_lsn = durable_lsn;
         stream.review_sources(&mut self.context);
@@ -300,16 +302,19 @@ impl Consumer {
     /// Iterates over the timelines that are behind the highest commit LSN of their sources, with that
     /// LSN, and over those without a working source.
     pub fn iter_backlog(&self) -> impl Iterator<Item = (TimelineId, Option<Lsn>)> {
-        self.streams.as_slice().iter().filter_map(|stream| {
-            let commit_lsn = stream
-                .iter_leases()
-                .filter(|lease| self.context.is_responsive(lease.node))
-                .map(|lease| lease.commit_lsn)
-                .max();
-            commit_lsn
-                .is_none_or(|lsn| lsn > stream.lsn)
-                .then_some((stream.timeline, commit_lsn))
-        })
+        let streams = self.streams.as_slice().iter();
+        streams
+            .filter(|stream| !stream.is_hibernating())
+            .filter_map(|stream| {
+                let commit_lsn = stream
+                    .iter_leases()
+                    .filter(|lease| self.context.is_responsive(lease.node))
+                    .map(|lease| lease.commit_lsn)
+                    .max();
+                commit_lsn
+                    .is_none_or(|lsn| lsn > stream.lsn)
+                    .then_some((stream.timeline, commit_lsn))
+            })
     }
 
     /// Iterates over the owned timelines of [`Self::iter_backlog`] that are neither paused nor fenced,
@@ -383,6 +388,9 @@ impl Consumer {
                 stream.leave_node(context, node, ChangeReason::Disconnected);
             }
         }
+        if is_open {
+            context.send_watches(node);
+        }
         context.nodes.reset_session(node, is_open);
         self.checkpoint_requesters.remove(&node);
         self.needs_review = true;
@@ -447,6 +455,7 @@ impl Consumer {
             (Some(stream), ReplyBody::Data(message)) => {
                 stream.handle_data(&mut self.context, node, message)
             }
+            (Some(stream), ReplyBody::Active) => stream.end_hibernation(&mut self.context),
             (Some(stream), ReplyBody::Refused(refused)) => {
                 if let RequestTag::Stream(epoch) = refused.tag {
                     stream.handle_refusal(&mut self.context, node, epoch, refused.refusal);

@@ -42,6 +42,8 @@ pub(super) struct Member {
     /// The `commit_lsn` of the last report, or zero if the replica was unverified.
     pub(super) reported_lsn: Lsn,
     pub(super) request: Option<Box<Request>>,
+    /// The replica has ended its lease by hibernating, and nothing has shown activity since.
+    pub(super) is_hibernating: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,6 +172,7 @@ impl Stream {
             let known = self.find_member(node).cloned();
             Member {
                 node,
+                is_hibernating: false,
                 ..known.unwrap_or_default()
             }
         });
@@ -195,6 +198,7 @@ impl Stream {
         if progress.commit_lsn > self.lsn && self.wait.is_none_or(|(lsn, _)| lsn < self.lsn) {
             self.wait = Some((self.lsn, context.now));
             context.start_timer(Timer::Review, self.timeline, context.get_lag_timeout());
+            self.end_hibernation(context);
         }
     }
 
@@ -234,6 +238,9 @@ impl Stream {
         let slot = slot.or_else(|| self.confirm_request(context, node, has_new_bytes));
         if let Some(slot) = slot.filter(|_| has_new_bytes) {
             self.deliver_data(context, slot, node, message);
+            if self.leases[1 - slot].is_none() {
+                self.end_hibernation(context);
+            }
         }
         if is_request {
             self.review_sources(context);
@@ -249,6 +256,14 @@ impl Stream {
         refusal: Refusal,
     ) {
         let is_refused = |lease: &Lease| lease.node == node && lease.epoch == epoch;
+        if refusal == Refusal::Hibernating {
+            let lease = self.iter_leases().find(|lease| is_refused(lease)).copied();
+            let request = self.find_request(node).map(|request| request.lease);
+            if let Some(lease) = lease.or(request.filter(is_refused)) {
+                self.handle_hibernation(context, node, lease.commit_lsn <= self.lsn);
+            }
+            return;
+        }
         let mut is_replaced = false;
         if (self.find_request(node)).is_some_and(|request| is_refused(&request.lease)) {
             self.cancel_request(context, node);
@@ -293,6 +308,7 @@ impl Stream {
             .map_or(self.lsn, |lease| lease.next_lsn.min(self.lsn));
         let (timeline, position) = (self.timeline, (self.claim, lsn, self.term));
         if let Some(member) = self.find_member(node) {
+            member.is_hibernating = false;
             member.request = Some(Box::new(Request {
                 lease: context.send_subscription(timeline, node, role, position),
                 slot,

@@ -5,11 +5,13 @@
 //! only by closing. The first response is [`Response::Generations`].
 
 mod credit;
+mod groups;
 mod refusal;
 mod request;
 mod response;
 
 pub use credit::*;
+pub use groups::*;
 pub use refusal::{Alarm, Refusal, SessionError, TrimBlocker};
 pub use request::*;
 pub use response::*;

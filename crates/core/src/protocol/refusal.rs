@@ -93,6 +93,8 @@ pub enum Refusal {
     StaleEpoch(StreamEpoch),
     #[error("the replica is behind the consumer: it has term {term} and commit_lsn {commit_lsn}")]
     Behind { term: Term, commit_lsn: Lsn },
+    #[error("the replica hibernates until the timeline's next request")]
+    Hibernating,
     #[error("the LSN is below the timeline's start_lsn {start_lsn}")]
     BeforeStart { start_lsn: Lsn },
     #[error("the log node cannot serve the request now: {0}")]

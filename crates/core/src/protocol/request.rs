@@ -82,6 +82,11 @@ pub enum RequestBody {
     /// An administrator lets a damaged replica do without a member whose disk is declared lost.
     /// Answered like `GetState`.
     AcceptDamage,
+    /// Answered by [`super::ReplyBody::RangeCompared`]. The request's `timeline` is ignored.
+    CompareRange(Box<super::CompareRange>),
+    /// A page server asks for [`super::ReplyBody::Active`] about this shard's timelines, and lets their
+    /// replicas end its streams with [`super::Refusal::Hibernating`]. The request's `timeline` is ignored.
+    WatchShard(crate::ShardId),
 }
 
 /// The stream data that a log node sends on one session before it waits for [`RequestBody::Credit`].
@@ -219,6 +224,8 @@ impl RequestBody {
             | Self::Recover(_)
             | Self::Lease(_)
             | Self::Forwarded(_)
+            | Self::CompareRange(_)
+            | Self::WatchShard(_)
             | Self::Uploaded(_) => RequestTag::Other,
         }
     }

@@ -88,6 +88,9 @@ pub enum ReplyBody {
     Fetched(Box<Fetched>),
     Lease(LeaseReply),
     Refused(Box<Refused>),
+    RangeCompared(Box<super::RangeCompared>),
+    /// The timeline of a watched shard has a new writer, or bytes that no checkpoint covers.
+    Active,
 }
 
 impl ReplyBody {

@@ -30,7 +30,7 @@ impl Digest {
             state.membership_version.0.into(),
             state.promise.term.0,
             state.writer_promise.term.0,
-            state.opened_term.unwrap_or_default().0,
+            state.opened_term.0,
             state.history.get_term().0,
             position.last_log_term.0,
             position.end_lsn.0,
@@ -42,6 +42,12 @@ impl Digest {
         Self(xxhash_rust::xxh3::xxh3_128(
             fields.map(u64::to_le_bytes).as_flattened(),
         ))
+    }
+}
+
+impl std::iter::Sum for Digest {
+    fn sum<I: Iterator<Item = Self>>(digests: I) -> Self {
+        Self(digests.fold(0, |sum, digest| sum.wrapping_add(digest.0)))
     }
 }
 

@@ -58,6 +58,7 @@ impl From<LegacyNode> for NodeMetadata {
             catalog_batch_id: legacy.catalog_batch_id,
             catalog_epoch: legacy.catalog_epoch,
             applied_exclusions: legacy.applied_exclusions,
+            groups: Vec::new(),
         }
     }
 }
@@ -138,6 +139,7 @@ impl From<LegacyReplica> for ReplicaMetadata {
             stream_claim: legacy.stream_claim,
             extents: legacy.extents,
             takeover: legacy.takeover,
+            hibernation_generation: None,
             withheld_range: legacy.withheld_range,
         }
     }

@@ -47,6 +47,8 @@ pub(super) struct NodeMetadata {
     /// The exclusions of the last catalog that was applied in full. The disk holds every replica that
     /// this catalog shares with those nodes.
     pub(super) applied_exclusions: Vec<(NodeId, Generation)>,
+    /// The groups of hibernating replicas that are unverified or have a takeover.
+    pub(super) groups: Vec<GroupMetadata>,
 }
 
 define_message!(
@@ -56,6 +58,7 @@ define_message!(
         catalog_batch_id = 3,
         catalog_epoch = 4,
         applied_exclusions = 5,
+        groups = 6,
     }
     unstored { format_level }
 );
@@ -68,6 +71,16 @@ impl NodeMetadata {
             .map_or(Ok(Self::default()), decode_metadata)
     }
 }
+
+/// The status of the hibernating replicas that have `members`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct GroupMetadata {
+    pub(super) members: [NodeId; 3],
+    pub(super) unverified_cause: Option<UnverifiedCause>,
+    pub(super) takeover: Option<Exclusion>,
+}
+
+define_message!(GroupMetadata { members = 1, unverified_cause = 2, takeover = 3 });
 
 /// The log bytes of `range` are at `offset` in a tail object.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,6 +117,8 @@ pub(super) struct ReplicaMetadata {
     pub(super) takeover: Option<Exclusion>,
     /// Committed bytes that are not served until they have matched the store.
     pub(super) withheld_range: Option<Range<Lsn>>,
+    /// The node's disk generation when the replica began to hibernate, or `None` while it is awake.
+    pub(super) hibernation_generation: Option<Generation>,
 }
 
 define_message!(
@@ -119,6 +134,7 @@ define_message!(
         extents = 9,
         takeover = 10,
         withheld_range = 11,
+        hibernation_generation = 12,
     }
     unstored { format_level, may_have_writer_claim }
 );

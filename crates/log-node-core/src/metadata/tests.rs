@@ -55,10 +55,16 @@ fn build_replica_metadata(format_level: FormatLevel) -> ReplicaMetadata {
             partner: NodeId(30),
         }),
         withheld_range: Some(Lsn(31)..Lsn(32)),
+        hibernation_generation: (format_level >= FormatLevel::TAGGED).then_some(Generation(33)),
     }
 }
 
 fn build_node_metadata(format_level: FormatLevel) -> NodeMetadata {
+    let group = GroupMetadata {
+        members: [8, 9, 10].map(NodeId),
+        unverified_cause: Some(UnverifiedCause::Torn),
+        takeover: build_replica_metadata(format_level).takeover,
+    };
     NodeMetadata {
         format_level,
         catalog_version: CatalogVersion(2),
@@ -66,6 +72,7 @@ fn build_node_metadata(format_level: FormatLevel) -> NodeMetadata {
         catalog_batch_id: Some(1.into()),
         catalog_epoch: 5,
         applied_exclusions: vec![(NodeId(6), Generation(7))],
+        groups: Vec::from_iter((format_level >= FormatLevel::TAGGED).then_some(group)),
     }
 }
 
@@ -107,7 +114,7 @@ fn each_level_has_fixed_bytes() {
             &[
                 74, 18, 10, 6, 8, 21, 16, 22, 24, 23, 16, 24, 24, 25, 34, 4, 8, 26, 16, 27,
             ],
-            &[82, 6, 8, 28, 16, 29, 24, 30, 90, 4, 8, 31, 16, 32],
+            &[82, 6, 8, 28, 16, 29, 24, 30, 90, 4, 8, 31, 16, 32, 96, 33],
         ],
     );
     check_bytes(
@@ -116,6 +123,7 @@ fn each_level_has_fixed_bytes() {
             &[2, 8, 2, 18, 4, 8, 3, 16, 4, 26, 16],
             ID,
             &[32, 5, 42, 4, 8, 6, 16, 7],
+            &[50, 15, 10, 3, 8, 9, 10, 16, 3, 26, 6, 8, 28, 16, 29, 24, 30],
         ],
     );
 }

@@ -155,7 +155,7 @@ impl LogNode {
         }
     }
 
-    fn has_disk_pressure(&self) -> bool {
+    pub(crate) fn has_disk_pressure(&self) -> bool {
         // With little live data, compaction frees the space without the object store.
         let usage = self.context.disk_usage;
         self.get_statistics().load.needs_checkpoint()

@@ -9,7 +9,7 @@ use walbroker_core::protocol::{Alarm, Refusal};
 use walbroker_core::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause};
 use walbroker_core::{FormatLevel, LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
 
-use super::{Replica, SegmentComparisons, Witness};
+use super::{Activity, Replica, SegmentComparisons, Witness};
 use crate::Action;
 use crate::context::Context;
 use crate::disk_queue::Output;
@@ -44,6 +44,7 @@ impl Replica {
             takeover: None,
             may_have_writer_claim: false,
             withheld_range: None,
+            hibernation_generation: None,
         };
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
@@ -107,6 +108,7 @@ impl Replica {
             overdue: Witness::default(),
             needs_review: true,
             is_trim_held: false,
+            activity: Activity::Client(context.now),
             acceptor,
             elected_session: None,
             writer_session: None,
@@ -119,7 +121,7 @@ impl Replica {
             streams: Streams::new(context.now, metadata.stream_claim),
             uploader: Uploader::new(context, metadata.uploaded_lsn, metadata.lease),
         };
-        replica.connect_peers(context);
+        context.connect_members(&spec.membership);
         replica.register_timeline(context);
         replica
     }
@@ -130,7 +132,11 @@ impl Replica {
     }
 
     pub(super) fn encode_metadata(&self, format_level: FormatLevel) -> Bytes {
-        encode_metadata(&ReplicaMetadata {
+        encode_metadata(&self.build_metadata(format_level))
+    }
+
+    pub(super) fn build_metadata(&self, format_level: FormatLevel) -> ReplicaMetadata {
+        ReplicaMetadata {
             format_level,
             spec: self.spec,
             acceptor: self.acceptor.clone(),
@@ -147,7 +153,8 @@ impl Replica {
             takeover: self.get_completed_takeover(),
             may_have_writer_claim: false,
             withheld_range: self.get_withheld_range(),
-        })
+            hibernation_generation: None,
+        }
     }
 
     /// Stores the positions that a restart would otherwise have to learn again.
@@ -170,7 +177,7 @@ impl Replica {
         self.detachment = None;
         self.request_review();
         self.log.save_metadata(context);
-        self.connect_peers(context);
+        context.connect_members(&membership);
         self.detach_writer(context);
         self.uploader.cancel_lease_round();
         let is_joining = membership
@@ -213,9 +220,14 @@ impl Replica {
 
     /// Releases everything that the replica holds.
     pub(crate) fn delete_replica(mut self, context: &mut Context) {
-        let timeline = self.spec.id;
         self.log.delete_log(context);
-        (self.streams).end_streams(context, timeline, &Refusal::UnknownTimeline);
+        self.release_resources(context, &Refusal::UnknownTimeline);
+    }
+
+    /// Releases what the replica holds outside the disk, and ends its streams with `refusal`.
+    pub(super) fn release_resources(&mut self, context: &mut Context, refusal: &Refusal) {
+        let timeline = self.spec.id;
+        self.streams.end_streams(context, timeline, refusal);
         self.detach_writer(context);
         context.replica_count -= 1;
         (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
@@ -281,13 +293,6 @@ impl Replica {
         self.request_catch_up(context);
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.reset_peer_grants(None);
-        }
-    }
-
-    fn connect_peers(&self, context: &mut Context) {
-        for peer in self.spec.membership.iter_nodes() {
-            context.writer.links_mut().connect_node(peer);
-            context.peers.track_peer(context.now, peer);
         }
     }
 }

@@ -8,6 +8,7 @@ mod detachment;
 mod disk_budget;
 mod empty_log;
 mod failed_openings;
+mod hibernation;
 mod inspection;
 mod lifecycle;
 mod limits;
@@ -34,8 +35,10 @@ use walbroker_core::{FormatLevel, Instant, Lsn, NodeId, Term};
 use self::comparison::SegmentComparisons;
 pub(super) use self::comparison::{ActiveComparison, MAX_COMPARISON_COUNT};
 pub(super) use self::detachment::{ActiveDetachment, MAX_DETACHMENT_BYTES, MAX_DETACHMENT_COUNT};
+use self::hibernation::Activity;
 pub(super) use self::reads::refuse_read;
 use self::replication::Gap;
+pub(super) use self::takeover::excuse_absent_member;
 use super::catch_up::CatchUp;
 use super::context::Context;
 use super::disk_queue::BatchNumber;
@@ -76,6 +79,7 @@ pub(super) struct Replica {
     needs_review: bool,
     /// Whether a hold has limited the last trim. Its change causes another.
     is_trim_held: bool,
+    activity: Activity,
 
     /// The last session on which the current term's winner has announced it. No other may append.
     elected_session: Option<SessionId>,
@@ -236,6 +240,11 @@ impl Replica {
         }
         self.require_retention(context, byte_count)?;
         bytes::Buf::advance(&mut data, (end_lsn - lsn) as usize);
+        if (end_lsn..data_end_lsn).contains(&self.page_durable_lsn) {
+            context
+                .watches
+                .send_notices(&mut context.sessions, &self.spec);
+        }
         self.acceptor.end_lsn = data_end_lsn;
         self.log.append_data(context, end_lsn, data);
         Ok(())

@@ -77,6 +77,7 @@ impl Replica {
         if self.spec.membership.contains(peer) {
             self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
             self.review_writer_promise(context, state);
+            self.copy_unmatched_promises(context, state);
             self.learn_peer_progress(context, &state.progress);
             self.learn_proven_commit(context, peer, state);
         }

@@ -46,6 +46,10 @@ impl Replica {
             return Err(stale.into());
         }
         self.record_election_activity(context, vote.candidacy);
+        // The consumer's subscription then overlaps the election.
+        context
+            .watches
+            .send_notices(&mut context.sessions, &self.spec);
         self.send_state(context, session, ReplyBody::Voted);
         Ok(())
     }

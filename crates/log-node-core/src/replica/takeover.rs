@@ -22,7 +22,7 @@ impl Replica {
     /// Returns the completed takeover, which the excluded node's restarts leave valid.
     pub(super) fn get_extended_takeover(&self, context: &Context) -> Option<Exclusion> {
         let takeover = self.get_completed_takeover()?;
-        Some(takeover.extend_to(context.exclusion.get_last_exclusion(takeover.node)))
+        Some(context.exclusion.extend_takeover(takeover))
     }
 
     /// Returns the exclusion for which the replica has yet to take over.
@@ -95,7 +95,7 @@ impl Replica {
 }
 
 /// Lets an unverified replica do without a member that a takeover covers or that is declared lost.
-pub(super) fn excuse_absent_member(
+pub(crate) fn excuse_absent_member(
     reconciliation: &mut Reconciliation,
     context: &Context,
     membership: Membership,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use walbroker_core::TermHistory;
 use walbroker_core::protocol::{
-    MAX_CHUNK_BYTES, Refusal, ReplyBody, Request, RequestBody, Response,
+    MAX_CHUNK_BYTES, RangeDifference, Refusal, ReplyBody, Request, RequestBody, Response,
 };
 
 use super::{Convert, MalformedMessage};
@@ -128,7 +128,11 @@ impl BatchItem for Response {
 
 fn get_reply_bytes(body: &ReplyBody) -> usize {
     match body {
-        ReplyBody::Flushed(_) | ReplyBody::Reserved(_) => ITEM_BYTES,
+        ReplyBody::Flushed(_) | ReplyBody::Reserved(_) | ReplyBody::Active => ITEM_BYTES,
+        ReplyBody::RangeCompared(answer) => match &answer.difference {
+            RangeDifference::Digests(digests) => LARGE_ITEM_BYTES + ENTRY_BYTES * digests.len(),
+            _ => LARGE_ITEM_BYTES,
+        },
         ReplyBody::Lease(lease) => ITEM_BYTES + ENTRY_BYTES * lease.stored_segments.len(),
         ReplyBody::Data(chunk) => ITEM_BYTES + chunk.data.len(),
         ReplyBody::Read(read) => ITEM_BYTES + read.data.len(),

@@ -1,6 +1,7 @@
 //! Checks of the promises. Each panics with a message that starts with the broken promise.
 
 mod convergence;
+mod hibernation;
 mod pages;
 mod promises;
 mod reports;
@@ -28,6 +29,7 @@ pub(crate) struct History {
     /// Indexed by LSN: each byte that anyone has treated as committed. `None` for a byte whose
     /// commit is known but whose value has not been observed.
     committed_logs: FxHashMap<TimelineId, Vec<Option<u8>>>,
+    pub(crate) seal_attempts: BTreeSet<TimelineId>,
     sealed_lsns: FxHashMap<TimelineId, Lsn>,
     /// The winner of each term, and the end of the log that it adopted.
     elections: FxHashMap<(TimelineId, Term), (WriterId, Lsn)>,

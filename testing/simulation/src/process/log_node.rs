@@ -181,7 +181,10 @@ impl LogNodeProcess {
                 .state
                 .register_replica(timeline, tenant, consumer),
             Action::UnregisterTimeline(timeline) => {
-                self.published.remove(&timeline);
+                match self.node.find_hibernating_progress(timeline) {
+                    Some(progress) => self.published.insert(timeline, progress),
+                    None => self.published.remove(&timeline),
+                };
                 environment
                     .world
                     .history
@@ -278,6 +281,7 @@ impl Process for LogNodeProcess {
                 self.unconfirmed_reads.record_sync();
                 self.node
                     .handle_write_synced(now, environment.world.get_disk_usage(id));
+                environment.world.check_hibernating_replicas(id, &self.node);
             }
             Input::Task(action) => start_task(environment, action),
             Input::StoreReply(StoreRequest::PutIntent(_, intent), StoreReply::Success)

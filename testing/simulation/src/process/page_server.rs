@@ -45,8 +45,12 @@ impl PageServerProcess {
             boot_count: 0,
         };
         let catalog = read_catalog(environment);
+        let mut consumer = Consumer::new(settings).expect("consumer settings");
+        if environment.world.settings.has_hibernation() {
+            consumer.permit_hibernation();
+        }
         let mut process = Self {
-            consumer: Consumer::new(settings).expect("consumer settings"),
+            consumer,
             shards: ShardTable::new(ShardSettings {
                 node,
                 generation: catalog

@@ -20,6 +20,9 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 /// A reader learns of a move only this often, unless a reply makes it ask.
 const TICKS_PER_CATALOG_POLL: u32 = 25;
 
+/// A search wakes its timeline, so beside hibernation an unchanged one gets few.
+const TICKS_PER_IDLE_SEARCH: u32 = 50;
+
 /// What an operation must return.
 enum Expectation {
     /// At least this LSN, which was committed before the search began.
@@ -84,6 +87,12 @@ impl ReaderDriver {
             self.catalog = world.catalog.clone();
         }
         let min_lsn = world.get_committed_lsn(spec.id);
+        if world.settings.has_hibernation()
+            && self.read_lsns.get(&spec.id) == Some(&min_lsn)
+            && !world.rng.random_ratio(1, TICKS_PER_IDLE_SEARCH)
+        {
+            return;
+        }
         let id = self
             .reader
             .start_operation(environment.now, spec.id, Operation::FindCommit);

@@ -6,6 +6,7 @@
 
 mod deadlines;
 mod gateways;
+mod hibernation;
 mod operations;
 mod page_memory;
 mod runner;
@@ -25,6 +26,8 @@ use walbroker_log_node_core::LogNodeSettings;
 
 use self::deadlines::Deadlines;
 pub use self::gateways::GATEWAY_SEEDS;
+use self::hibernation::HIBERNATION_DELAYS;
+pub use self::hibernation::HIBERNATION_SEED_BIT;
 use self::operations::{OPERATIONS, Repair};
 pub use self::page_memory::FIRST_PAGE_MEMORY_SEED;
 use self::page_memory::PAGE_MEMORY_SIZES;
@@ -64,6 +67,8 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     // A failed seed has left its counts on this thread.
     take_branch_counts();
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let has_hibernation = seed & HIBERNATION_SEED_BIT != 0;
+    let seed = seed & !HIBERNATION_SEED_BIT;
     let has_pages = seed >= FIRST_PAGE_MEMORY_SEED;
     let faulty_node = (seed % 4 == 3).then_some(LOG_NODES[0]);
     let mut settings = SimulationSettings {
@@ -77,6 +82,9 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     let is_stressed = STRESS_SEEDS.contains(&seed);
     if is_stressed {
         settings.log_node.transfer_bytes = 4 * SEGMENT_BYTES;
+    }
+    if has_hibernation {
+        settings.log_node.hibernation_delay = Some(draw_item(&mut rng, &HIBERNATION_DELAYS));
     }
     let mut run = RandomRun {
         simulation: Simulation::new(settings),
@@ -106,6 +114,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     run.heal_fleet();
     run.finish_gateway_appends();
     run.simulation.check_convergence();
+    run.check_hibernation(SUBSCRIBER_SEEDS.contains(&seed));
     let mut world = run.simulation.world;
     for (branch, count) in take_branch_counts() {
         world.coverage.add_count(&format!("branch.{branch}"), count);
@@ -205,6 +214,9 @@ impl RandomRun {
             return self.write_through_gateways();
         }
         let (timeline, writer) = (self.draw_timeline(), self.draw_item(&WRITERS));
+        if self.is_idle(timeline) {
+            return;
+        }
         let byte_count = self.rng.random_range(1..=SEGMENT_BYTES / 2);
         if !WRITERS
             .iter()

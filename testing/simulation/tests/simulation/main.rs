@@ -8,6 +8,7 @@ mod elections;
 mod exclusion;
 mod faulty_clients;
 mod gateways;
+mod hibernation;
 mod holds;
 mod offloaded_commits;
 mod partial_links;

@@ -1,4 +1,7 @@
-use walbroker_simulation::{FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, run_seed, run_seeds};
+use walbroker_simulation::{
+    FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, GATEWAY_SEEDS, HIBERNATION_SEED_BIT,
+    SUBSCRIBER_SEEDS, run_seed, run_seeds,
+};
 
 const THREAD_COUNT: usize = 2;
 
@@ -117,6 +120,28 @@ fn page_memory_seeds_pass() {
     let results = run_seeds(&seeds, THREAD_COUNT);
     assert!(results.failures.is_empty(), "{:#?}", results.failures);
     for path in ["page.backlog", "page.discarded", "page.paused"] {
+        assert_ne!(results.coverage.get_count(path), 0, "{path}");
+    }
+}
+
+#[test]
+fn every_kind_of_seed_passes_with_hibernation() {
+    let seeds = (0..400)
+        .chain((FIRST_STORE_FAULT_SEED..).take(150))
+        .chain((FIRST_PAGE_MEMORY_SEED..).take(50))
+        .chain(SUBSCRIBER_SEEDS.take(50))
+        .chain(GATEWAY_SEEDS.take(50))
+        .map(|seed| seed | HIBERNATION_SEED_BIT);
+    let results = run_seeds(&Vec::from_iter(seeds), THREAD_COUNT);
+    assert!(results.failures.is_empty(), "{:#?}", results.failures);
+    for path in [
+        "branch.comparison_woke_replica",
+        "branch.disk_pressure_woke_replica",
+        "branch.group_taken_over",
+        "branch.group_verified",
+        "branch.unverified_replica_woke",
+        "hibernation.checked",
+    ] {
         assert_ne!(results.coverage.get_count(path), 0, "{path}");
     }
 }

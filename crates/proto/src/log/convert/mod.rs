@@ -11,6 +11,8 @@ pub enum MalformedMessage {
     UnorderedHistory,
     #[error("a membership does not have three distinct members and a valid replacement")]
     InvalidMembership,
+    #[error("a group range does not have three members and a valid bit_count for its first_key")]
+    InvalidGroupRange,
     #[error("hello is set after the first batch")]
     RepeatedHello,
 }
@@ -99,6 +101,7 @@ macro_rules! convert_variants {
     };
 }
 
+mod groups;
 mod refusal;
 mod request;
 mod response;

@@ -65,6 +65,7 @@ impl Convert<Reason> for Refusal {
         match self {
             Self::UnknownTimeline => Reason::UnknownTimeline(LogEmpty {}),
             Self::PermissionDenied => Reason::PermissionDenied(LogEmpty {}),
+            Self::Hibernating => Reason::Hibernating(LogEmpty {}),
             Self::Unverified => Reason::Unverified(LogEmpty {}),
             Self::StaleMembership(membership) => Reason::StaleMembership(membership.into_wire()),
             Self::StaleTerm {
@@ -108,6 +109,7 @@ impl Convert<Reason> for Refusal {
         Ok(match wire {
             Reason::UnknownTimeline(_) => Self::UnknownTimeline,
             Reason::PermissionDenied(_) => Self::PermissionDenied,
+            Reason::Hibernating(_) => Self::Hibernating,
             Reason::Unverified(_) => Self::Unverified,
             Reason::StaleMembership(inner) => Self::StaleMembership(Convert::from_wire(inner)?),
             Reason::StaleTerm(inner) => Self::StaleTerm {

@@ -29,7 +29,7 @@ convert_variants! {
     RequestBody => log_request::Body {
         unit: ;
         tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
-            Reserve, Uploaded, Forwarded;
+            Reserve, Uploaded, Forwarded, CompareRange, WatchShard;
         custom: [GetState] = [GetState(log_request::GetState { change: None })],
             [ResetWitness(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ResetWitnessLsn(lsn)) })],
             [ReportLoss(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::LostLsn(lsn)) })],

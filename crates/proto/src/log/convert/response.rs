@@ -115,6 +115,8 @@ impl Convert<v1::LogResponse> for Response {
             Body::Read(inner) => ReplyBody::Read(Convert::from_wire(inner)?),
             Body::Fetched(inner) => ReplyBody::Fetched(Convert::from_wire(inner)?),
             Body::Lease(inner) => ReplyBody::Lease(Convert::from_wire(inner)?),
+            Body::RangeCompared(inner) => ReplyBody::RangeCompared(Convert::from_wire(inner)?),
+            Body::Active(_) => ReplyBody::Active,
             Body::Refused(inner) => ReplyBody::Refused(Convert::from_wire(inner)?),
         };
         let timeline = Convert::from_wire(wire.timeline)?;
@@ -133,6 +135,8 @@ fn encode_reply(body: ReplyBody) -> Body {
         ReplyBody::Read(inner) => Body::Read(inner.into_wire()),
         ReplyBody::Fetched(inner) => Body::Fetched(inner.into_wire()),
         ReplyBody::Lease(inner) => Body::Lease(inner.into_wire()),
+        ReplyBody::RangeCompared(inner) => Body::RangeCompared(inner.into_wire()),
+        ReplyBody::Active => Body::Active(v1::LogEmpty {}),
         ReplyBody::Refused(inner) => Body::Refused(inner.into_wire()),
     }
 }
