@@ -246,3 +246,34 @@ async fn node_that_returns_to_the_previous_release_during_the_upgrade_loses_noth
     })
     .await;
 }
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
+async fn hold_is_refused_until_the_upgrade_and_then_hidden_from_previous_clients() {
+    let mut fixture = Fixture::start().await;
+    let timeline = fixture.timeline.clone();
+    let arguments = ["timeline", "hold", "create", &timeline, "backup", "--lsn=0"];
+    for binary in [get_previous_binary(), BINARY.into()] {
+        fixture.restart_nodes(binary).await;
+        let command = fixture.cluster.build_command(&arguments);
+        expect_failure(command, "run `walbroker cluster upgrade`").await;
+    }
+    fixture.cluster.run_command(&["cluster", "upgrade"]).await;
+    fixture.cluster.run_command(&arguments).await;
+
+    // The previous release changes the timeline's entry without knowing its hold.
+    let change = [
+        "timeline",
+        "set-consumer",
+        &timeline,
+        "--external-consumer=5000",
+    ];
+    fixture.run_previous_client(&change).await;
+    fixture.append_and_verify("held").await;
+    fixture.restart_nodes(BINARY).await;
+    let status = fixture
+        .cluster
+        .run_command(&["timeline", "status", &timeline])
+        .await;
+    assert!(status.contains("backup"), "{status}");
+}
