@@ -19,6 +19,7 @@ install_previous_release() (
 )
 
 test_upgrade() {
+  install_debian_packages postgresql
   install_previous_release
   cargo test --locked --workspace --test upgrade -- --ignored
 }

@@ -1,5 +1,6 @@
 //! Runs release 0.5.0 beside this one, before and after `cluster upgrade`.
 
+mod postgres;
 mod replicas;
 
 use std::path::{Path, PathBuf};
