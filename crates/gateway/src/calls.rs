@@ -13,7 +13,7 @@ use walbroker_proto::v1::{AppendResults, OpenTimelineResponse};
 use crate::access::Caller;
 
 /// What a request costs in the queues and in the writer, beside its data.
-const REQUEST_BYTES: u64 = 512;
+pub(crate) const REQUEST_BYTES: u64 = 1024;
 /// What an unsent result costs, beside a failure's message.
 const COMMIT_RESULT_BYTES: u64 = 8;
 const FAILURE_RESULT_BYTES: u64 = 128;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use prost::encoding::{self, DecodeContext};
 use prost::{DecodeError, Message};
@@ -16,7 +16,7 @@ use walbroker_proto::gateway::{Failure, HEARTBEAT_INTERVAL, Reason};
 use walbroker_proto::v1::{AppendBatch, AppendRequest, AppendResults};
 
 use crate::access::Caller;
-use crate::calls::{Call, CallGuard, Waiter, compute_cost};
+use crate::calls::{Call, CallGuard, REQUEST_BYTES, Waiter, compute_cost};
 use crate::service::ResponseStream;
 use crate::writer_task::Submission;
 use crate::writes::{MAX_QUEUED_COUNT, Writers, parse_append};
@@ -24,7 +24,11 @@ use crate::writes::{MAX_QUEUED_COUNT, Writers, parse_append};
 /// A batch is decoded and admitted in slices of this size. Decoded at once, 4 MiB of empty appends
 /// would take 160 MiB and delay every other task of the thread.
 const MAX_SLICE_COUNT: usize = MAX_QUEUED_COUNT / 4;
-const MAX_SLICE_BYTES: u64 = 256 << 10;
+const MAX_SLICE_BYTES: u64 = 512 << 10;
+
+/// Small appends share allocations of this size. One that cannot commit keeps its allocation alive,
+/// so it holds at most twice what it is charged.
+const ARENA_BYTES: usize = 2 * REQUEST_BYTES as usize;
 
 /// The field number of `AppendBatch.appends`.
 const APPENDS_TAG: u32 = 1;
@@ -104,7 +108,7 @@ impl RequestReader {
         self.call.wait_for_drain().await;
         self.writers.wait_for_memory(owner).await;
         let (mut submissions, mut failures, mut total_cost) = (Vec::new(), Vec::new(), 0);
-        let mut append = AppendRequest::default();
+        let (mut append, mut arena) = (AppendRequest::default(), BytesMut::new());
         for _ in 0..MAX_SLICE_COUNT {
             if batch.is_empty() || total_cost >= MAX_SLICE_BYTES {
                 break;
@@ -123,7 +127,7 @@ impl RequestReader {
                 );
                 let waiter = Waiter { call, id, cost };
                 total_cost += cost;
-                match parse_append(&append) {
+                match parse_append(&append, |data| copy_data(&mut arena, data, batch.len())) {
                     Ok((timeline, request)) => submissions.push(Submission {
                         timeline,
                         request,
@@ -145,6 +149,16 @@ impl RequestReader {
         }
         Ok(())
     }
+}
+
+/// `remaining_bytes` is an upper bound on the data that may follow into `arena`.
+fn copy_data(arena: &mut BytesMut, data: &[u8], remaining_bytes: usize) -> Bytes {
+    if arena.capacity() < data.len() {
+        let capacity = ARENA_BYTES.min(data.len() + remaining_bytes);
+        *arena = BytesMut::with_capacity(capacity.max(data.len()));
+    }
+    arena.extend_from_slice(data);
+    arena.split().freeze()
 }
 
 /// Consumes one field of an `AppendBatch`. Returns whether it was an append, which replaces `append`.

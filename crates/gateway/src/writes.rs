@@ -62,7 +62,7 @@ impl Writers {
         caller: Caller,
         append: AppendRequest,
     ) -> Result<AppendResponse, Failure> {
-        let (timeline, request) = parse_append(&append)?;
+        let (timeline, request) = parse_append(&append, Bytes::copy_from_slice)?;
         let (lsn, data_bytes) = (Lsn(append.lsn), append.data.len());
         drop(append);
         self.execute_request(caller, timeline, request, data_bytes)
@@ -152,8 +152,11 @@ impl Writers {
     }
 }
 
-/// Copies the data, of which a slice would keep its whole message in memory.
-pub(crate) fn parse_append(append: &AppendRequest) -> Result<(TimelineId, Request), Failure> {
+/// `copy_data` is needed because a slice would keep its whole message in memory.
+pub(crate) fn parse_append(
+    append: &AppendRequest,
+    copy_data: impl FnOnce(&[u8]) -> Bytes,
+) -> Result<(TimelineId, Request), Failure> {
     let timeline = parse_timeline(&append.timeline)?;
     if append.term == 0 {
         let message = "term is 0, expected the term that OpenTimeline has returned";
@@ -162,7 +165,7 @@ pub(crate) fn parse_append(append: &AppendRequest) -> Result<(TimelineId, Reques
     let request = Request::Append {
         term: Term(append.term),
         lsn: Lsn(append.lsn),
-        data: Bytes::copy_from_slice(&append.data),
+        data: copy_data(&append.data),
     };
     Ok((timeline, request))
 }
