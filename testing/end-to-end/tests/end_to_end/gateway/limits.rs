@@ -67,6 +67,14 @@ async fn assert_neighbour_is_served(cluster: &TestCluster) {
         .unwrap();
         log.extend(data);
     }
+    let writer = create_client(cluster, NEIGHBOUR)
+        .open_writer(timeline.parse().unwrap())
+        .await
+        .unwrap();
+    for _ in 0..20 {
+        writer.append("in a session").await.unwrap();
+        log.extend(b"in a session");
+    }
     assert!(read_log(&mut stub, &timeline).await == log);
     let peak_mib = get_gateway(cluster).read_usage().unwrap().peak_rss_bytes >> 20;
     assert!(peak_mib <= MAX_GATEWAY_MIB, "{peak_mib} MiB");
