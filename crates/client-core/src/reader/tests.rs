@@ -3,6 +3,7 @@ use walbroker_core::links::LinkCommand;
 use walbroker_core::protocol::{
     ReadReply, Refused, ReplicaState, ReplyBody, RequestBody, Response,
 };
+use walbroker_core::{Term, TermHistory};
 
 use super::*;
 
@@ -84,6 +85,18 @@ impl Fixture {
         };
         state.progress.is_verified = true;
         (state.progress.flush_lsn, state.progress.commit_lsn) = (Lsn(flush_lsn), Lsn(commit_lsn));
+        self.send_reply(node, ReplyBody::State(Box::new(state)));
+    }
+
+    /// Reports a committed log of `lsn` bytes, which `term` has adopted.
+    fn send_adopted_log(&mut self, node: NodeId, term: Term, lsn: u64) {
+        let mut state = ReplicaState {
+            membership_version: walbroker_core::MembershipVersion(1),
+            history: TermHistory::default().start_term(term, Lsn(lsn)),
+            ..ReplicaState::default()
+        };
+        state.progress.is_verified = true;
+        (state.progress.flush_lsn, state.progress.commit_lsn) = (Lsn(lsn), Lsn(lsn));
         self.send_reply(node, ReplyBody::State(Box::new(state)));
     }
 
@@ -325,4 +338,25 @@ fn only_local_reads_pass_the_hung_reads_of_any_number_of_timelines() {
             }
         }
     }
+}
+
+#[test]
+fn sealed_end_needs_a_quorum_in_one_sealed_term() {
+    let mut fixture = Fixture::new(Operation::FindSealedEnd);
+    let nodes = fixture.expect_requests::<3>(1).map(|(node, _)| node);
+    let [first_seal, second_seal] = [0, 1].map(|offset| Term(Term::FIRST_SEALED.0 + offset));
+    // The first seal has reached one replica, and the second adopts a longer log.
+    for states in [
+        [(first_seal, 10), (Term(1), 10), (Term(1), 10)],
+        [(first_seal, 10), (Term(1), 10), (second_seal, 20)],
+    ] {
+        for (node, (term, lsn)) in nodes.into_iter().zip(states) {
+            fixture.send_adopted_log(node, term, lsn);
+        }
+        fixture.run_millis(200);
+        assert!(fixture.take_result().is_none());
+    }
+    fixture.send_adopted_log(nodes[1], second_seal, 20);
+    let result = fixture.take_result();
+    assert!(matches!(result, Some(Ok(Outcome::CommitLsn(Lsn(20))))));
 }
