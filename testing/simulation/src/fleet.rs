@@ -142,10 +142,12 @@ impl Simulation {
 
     /// Sends every replica the request of `timeline repair --end-lsn`.
     pub fn repair_timeline(&mut self, timeline: TimelineId, end_lsn: Lsn) {
-        let (node, body) = (
-            crate::host::ADMINISTRATOR,
-            RequestBody::ResetWitness(end_lsn),
-        );
+        self.send_administrator_request(timeline, RequestBody::ResetWitness(end_lsn));
+    }
+
+    /// Sends `body` to every replica, with an administrator's certificate.
+    pub fn send_administrator_request(&mut self, timeline: TimelineId, body: RequestBody) {
+        let node = crate::host::ADMINISTRATOR;
         self.start_node(node);
         self.send_input(node, Input::Request(timeline, None, body));
     }

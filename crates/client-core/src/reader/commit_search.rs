@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use walbroker_core::protocol::{Alarm, Refusal, ReplicaState};
+use walbroker_core::rules::find_proven_commit;
 use walbroker_core::{Instant, Lsn, Membership, NodeId};
 
 use super::calls::Reply;
@@ -82,21 +83,16 @@ impl CommitSearch {
             .max()
     }
 
-    /// A sealed term fixes the end once a quorum has its whole log. Until then, a later one can adopt
-    /// a longer log, even if a replica has committed all of its own.
+    /// The first sealed term that commits fixes the end. Until then, a later one can adopt another log,
+    /// even if a quorum has copied this one.
     fn find_sealed_lsn(&self, membership: &Membership) -> Option<Lsn> {
-        let get_position = |node| {
-            let sample = self.samples.iter().find(|sample| sample.node == node)?;
-            let is_counted =
-                sample.state.progress.is_verified && sample.is_current(membership, &self.samples);
-            is_counted.then(|| sample.state.get_position())
-        };
-        let mut positions = membership.iter_nodes().filter_map(get_position);
-        let position = positions.find(|&position| {
-            position.last_log_term.is_sealed()
-                && membership.has_quorum(|node| get_position(node) == Some(position))
-        })?;
-        Some(position.end_lsn)
+        let is_current = |sample: &&StateSample| sample.is_current(membership, &self.samples);
+        let samples = self.samples.iter().filter(is_current);
+        let states = Vec::from_iter(samples.map(|sample| (sample.node, &sample.state)));
+        let terms = states.iter().map(|(_, state)| state.history.get_term());
+        terms
+            .filter(|term| term.is_sealed())
+            .find_map(|term| find_proven_commit(membership, term, &states))
     }
 
     /// Restarts the timeout while commits approach a bound, which at a rate limit can take longer.

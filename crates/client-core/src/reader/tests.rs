@@ -89,12 +89,13 @@ impl Fixture {
     }
 
     /// Reports a committed log of `lsn` bytes, which `term` has adopted.
-    fn send_adopted_log(&mut self, node: NodeId, term: Term, lsn: u64) {
+    fn send_adopted_log(&mut self, node: NodeId, (term, lsn): (Term, u64), promised_term: Term) {
         let mut state = ReplicaState {
             membership_version: walbroker_core::MembershipVersion(1),
             history: TermHistory::default().start_term(term, Lsn(lsn)),
             ..ReplicaState::default()
         };
+        state.promise.term = promised_term;
         state.progress.is_verified = true;
         (state.progress.flush_lsn, state.progress.commit_lsn) = (Lsn(lsn), Lsn(lsn));
         self.send_reply(node, ReplyBody::State(Box::new(state)));
@@ -345,18 +346,20 @@ fn sealed_end_needs_a_quorum_in_one_sealed_term() {
     let mut fixture = Fixture::new(Operation::FindSealedEnd);
     let nodes = fixture.expect_requests::<3>(1).map(|(node, _)| node);
     let [first_seal, second_seal] = [0, 1].map(|offset| Term(Term::FIRST_SEALED.0 + offset));
-    // The first seal has reached one replica, and the second adopts a longer log.
-    for states in [
-        [(first_seal, 10), (Term(1), 10), (Term(1), 10)],
-        [(first_seal, 10), (Term(1), 10), (second_seal, 20)],
+    // The first seal has reached one replica, and the second adopts another log.
+    let (unsealed, first, second) = ((Term(1), 10), (first_seal, 10), (second_seal, 20));
+    for (index, log, promised_term) in [
+        (0, first, first_seal),
+        (1, unsealed, second_seal),
+        (2, second, second_seal),
+        // It has copied the first seal's log after its vote for the second.
+        (1, first, second_seal),
     ] {
-        for (node, (term, lsn)) in nodes.into_iter().zip(states) {
-            fixture.send_adopted_log(node, term, lsn);
-        }
+        fixture.send_adopted_log(nodes[index], log, promised_term);
         fixture.run_millis(200);
-        assert!(fixture.take_result().is_none());
+        assert!(fixture.take_result().is_none(), "{index}: {log:?}");
     }
-    fixture.send_adopted_log(nodes[1], second_seal, 20);
+    fixture.send_adopted_log(nodes[1], second, second_seal);
     let result = fixture.take_result();
     assert!(matches!(result, Some(Ok(Outcome::CommitLsn(Lsn(20))))));
 }

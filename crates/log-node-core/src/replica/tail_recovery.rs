@@ -32,9 +32,10 @@ pub(super) fn estimate_election_writes(context: &Context) -> Duration {
 
 impl Replica {
     /// Returns whether the replica has voted for a seal that it has not seen elected. It refuses
-    /// writers permanently, so it completes that seal.
+    /// writers permanently, and no longer confirms an earlier seal's end, so it completes that seal.
     pub(super) fn has_incomplete_seal(&self) -> bool {
-        self.acceptor.promise.term.is_sealed() && !self.acceptor.history.get_term().is_sealed()
+        let promised_term = self.acceptor.promise.term;
+        promised_term.is_sealed() && promised_term > self.acceptor.history.get_term()
     }
 
     pub(crate) fn handle_recover(&mut self, context: &mut Context, term: Term) {

@@ -89,7 +89,9 @@ fn forgotten_hold_keeps_a_sixteenth_of_the_disk_and_blocks_no_writer() {
     create_hold(&mut simulation, Lsn(0));
     for _ in 0..25 {
         commit_segments(&mut simulation, 4);
-        simulation.run_seconds(2);
+        simulation.run_seconds(5);
+        let range = simulation.get_disk_range(MEMBERS[0], TIMELINE);
+        assert_eq!(range.end - range.start, 4 * SEGMENT_BYTES);
     }
     expect_first_segment(&mut simulation, 96);
     assert_eq!(simulation.get_count("writer.Blocked"), 0);

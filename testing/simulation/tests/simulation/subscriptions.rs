@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use walbroker_catalog::Change;
-use walbroker_core::Lsn;
+use walbroker_core::protocol::{Candidacy, RequestBody, Vote};
+use walbroker_core::{Lsn, Term, WriterId};
 use walbroker_simulation::*;
 
 use crate::scenario::*;
@@ -100,6 +101,27 @@ fn seal_of_an_idle_timeline_ends_every_cursor() {
     simulation.run_seconds(10);
     simulation.seal_timeline(RIVAL_WRITER, TIMELINE);
     simulation.wait_until(5, |simulation| {
+        simulation.get_count("subscription.sealed") == 3
+    });
+}
+
+#[test]
+fn subscription_ends_after_a_repeated_seal_was_interrupted() {
+    let mut simulation = start_scenario(6);
+    simulation.commit_bytes(10);
+    simulation.seal_timeline(RIVAL_WRITER, TIMELINE);
+    simulation.wait_until(5, |simulation| simulation.get_count("writer.Sealed") == 1);
+    // The members vote for a higher sealed term, which is never announced.
+    let vote = RequestBody::Vote(Vote {
+        membership_version: simulation.get_spec(TIMELINE).membership.version,
+        term: Term(Term::FIRST_SEALED.0 + 100),
+        writer: WriterId(1),
+        candidacy: Candidacy::TailRecovery,
+    });
+    simulation.send_administrator_request(TIMELINE, vote);
+    simulation.run_seconds(1);
+    simulation.start_node(SUBSCRIBER);
+    simulation.wait_until(20, |simulation| {
         simulation.get_count("subscription.sealed") == 3
     });
 }
