@@ -61,3 +61,22 @@ must work from the bucket alone.
 
 Every reply is equal, metadata included, and run 1 must trim and commit. The fault model has that sentence. The cases of exact copies are why the
 chain's cross-check, the write counter and the trust in unchanged settings stay.
+
+## What the identity made redundant
+
+| Mechanism | Result | Why |
+|---|---|---|
+| Cross-check of segments and tail objects | Deleted | One read of the marker replaces two calls to other nodes. Each replica compares the segment anyway. |
+| Digest ring and digest learning | Deleted | A copy must be adopted before a fleet can change it, and then has another marker. A read of a segment checks that beside its GET. |
+| Detachment | Deleted, but for a reader of old files | A replica keeps its log until its committed segments have matched, or a peer has found their digests. |
+| Recent segments | Kept | A rollback in place, as of a versioned bucket, keeps the marker and a counter of up to a minute ago. Only a missing segment reveals it. Advancing the counter after each upload would need more than 128 slots to outlast a late PUT. |
+| Cross-check of catalog batches | Kept | A committer on an exact copy would acknowledge a timeline that the original lacks. |
+| Change versions | Kept | A recovery needs them to order a backup and the disks, and stored catalogs have them. |
+
+The deletions cost this:
+
+- During an outage of the whole store, a replica with a committed segment that is behind its peers' trim point cannot join a quorum. 0.5.0 copied the
+  segment aside. Discarding it on the peer's report would be safe within the fault model, but gives up the one rule that protects against an exact copy.
+- A replica that stopped before it learned of a segment's commit truncates it if its term is pruned, so it no longer replaces an object that the store
+  has lost. A recovery still finds those bytes, and lists them as unproven.
+- A node whose name leads to a changed exact copy serves its segments until its next check, within a minute.

@@ -116,8 +116,8 @@ impl SegmentHandover<'_> {
         Ok(())
     }
 
-    /// Returns the timelines for which `node` is awaited, although it does not answer. It may have
-    /// detached segments of any timeline. A dead node's removal fails at once for a missing segment,
+    /// Returns the timelines for which `node` is awaited, although it does not answer. It may still
+    /// hold segments of any timeline. A dead node's removal fails at once for a missing segment,
     /// and awaits the timelines that are unchecked.
     async fn inspect_silent_node(
         &self,

@@ -1,9 +1,9 @@
 //! When a stored object counts, and what a process does when its store contradicts it.
 //!
-//! `uploaded_lsn` and `page_durable_lsn` are facts about one store, and a copy of that store has the
-//! same cluster id and catalog. So an object counts only once log nodes other than its writer have
-//! found it in their own stores. Each replica also compares a segment with its own bytes before it
-//! trims them.
+//! `uploaded_lsn` and `page_durable_lsn` are facts about one store, and an exact copy of that store has
+//! the same identity. So a manifest, a run or a write counter counts only once log nodes other than its
+//! writer have found it in their own stores. A segment needs no such round, because each replica compares
+//! it with its own bytes before it trims them.
 
 use std::time::Duration;
 

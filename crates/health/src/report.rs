@@ -43,7 +43,7 @@ pub struct NodeReport {
     pub replicas: Vec<ReplicaDetail>,
     /// Present if the caller has asked a log node for them.
     pub tails: Option<Vec<TailReference>>,
-    /// The timelines of which a log node holds a complete segment, in its log or detached, that it has
+    /// The timelines of which a log node holds a committed segment that it has
     /// not found in the store. Empty without `tails`.
     pub uncompared_timelines: BTreeSet<TimelineId>,
     /// Whether a log node knows that it is excluded, or has replicas that await readmission.

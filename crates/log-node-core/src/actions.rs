@@ -13,8 +13,6 @@ use walbroker_core::{
     Generation, LeaseEpoch, Lsn, NodeId, SegmentIndex, SegmentSize, TenantId, Term, TimelineId,
 };
 
-use super::DetachedSegments;
-
 /// Names an incoming session. The driver never uses one id twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId(pub u64);
@@ -78,7 +76,7 @@ pub enum Action {
         plan: ReadPlan,
         segment: SegmentIndex,
     },
-    /// Have another node find the segment in its store, and report [`Completion::Upload`].
+    /// Confirm that the segment has reached the cluster's store and no copy of it, and report [`Completion::Upload`].
     VerifySegment(WrittenSegment),
     /// Compare `plan` with the uploaded segment in this node's store. If the digests differ or the
     /// object is missing, upload and verify it. The driver bounds the memory of these tasks.
@@ -88,9 +86,6 @@ pub enum Action {
         /// If the store fails, it suffices that other log nodes find the digest in theirs.
         may_delegate: bool,
     },
-    /// Copy these segments durably out of the log. Until each has been compared as for
-    /// `CompareSegment`, count the copy in [`DiskUsage`] and ignore `DeleteTail` for its objects.
-    DetachSegments(Box<DetachedSegments>),
     /// Store the concatenation of `plans` as a tail object. If a plan has a [`ReadPart::Tail`] and
     /// cannot be read, read its range from a peer, as for `Upload` and `CompareSegment`. If that
     /// fails too, store zeros for it, unless no plan is left.
@@ -161,10 +156,6 @@ pub enum Completion {
         timeline: TimelineId,
         segment: SegmentIndex,
         outcome: UploadOutcome,
-    },
-    DetachSegments {
-        timeline: TimelineId,
-        is_stored: bool,
     },
     Offload {
         tail: TailId,

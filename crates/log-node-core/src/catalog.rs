@@ -24,7 +24,7 @@ pub(super) const MAX_CHANGES_PER_TICK: usize = 1024;
 pub(super) struct OutdatedTimelines {
     /// The last is next, so a small change does not wait for a large one.
     timelines: Vec<TimelineId>,
-    /// The replicas that have moved away and are detaching segments. Until then, each acts like one
+    /// The replicas that have moved away and are comparing segments. Until then, each acts like one
     /// whose node has not yet read the catalog.
     moved_timelines: BTreeSet<TimelineId>,
     /// The write that holds the last applied part.
@@ -258,13 +258,13 @@ impl LogNode {
         match (spec, self.replicas.get_replica(timeline)) {
             (None, None) => return,
             (None, Some(_)) => {
-                let mut is_detached = true;
+                let mut may_discard = true;
                 if catalog.get_timeline(timeline).is_some() {
                     self.replicas.update_replica(timeline, |replica| {
-                        is_detached = replica.detach_for_move(context)
+                        may_discard = replica.prepare_discard(context)
                     });
                 }
-                if !is_detached {
+                if !may_discard {
                     self.outdated.moved_timelines.insert(timeline);
                     return;
                 }

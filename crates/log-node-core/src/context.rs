@@ -29,10 +29,7 @@ use super::metadata::TailExtent;
 use super::observations::Observations;
 use super::read_queue::ReadQueue;
 use super::record_cache::RecordCache;
-use super::replica::{
-    ActiveComparison, ActiveDetachment, MAX_COMPARISON_COUNT, MAX_DETACHMENT_BYTES,
-    MAX_DETACHMENT_COUNT,
-};
+use super::replica::MAX_COMPARISON_COUNT;
 use super::sessions::Sessions;
 use super::tail_table::TailTable;
 use super::transfers::TransferQueue;
@@ -70,8 +67,8 @@ pub(super) struct Context {
     pub(super) probe_budget: TokenBucket,
     pub(super) uploads: UploadQueue,
     /// Each has the [`StoreHealth::resumption_count`] of its start.
-    pub(super) comparisons: TransferQueue<(TimelineId, SegmentIndex), TimelineId, ActiveComparison>,
-    pub(super) detachments: TransferQueue<TimelineId, TimelineId, ActiveDetachment>,
+    /// Each has the `resumption_count` of its start.
+    pub(super) comparisons: TransferQueue<(TimelineId, SegmentIndex), TimelineId, u64>,
     pub(super) cache: RecordCache,
     pub(super) holds: Holds,
     pub(super) gap_bytes: TenantUsage,
@@ -127,7 +124,6 @@ impl Context {
             probe_budget: TokenBucket::default(),
             uploads: UploadQueue::new(settings.transfer_bytes, settings.max_upload_count),
             comparisons: TransferQueue::new(MAX_COMPARISON_COUNT, 0),
-            detachments: TransferQueue::new(MAX_DETACHMENT_COUNT, MAX_DETACHMENT_BYTES),
             cache: RecordCache::default(),
             holds: Holds::default(),
             gap_bytes: TenantUsage::default(),

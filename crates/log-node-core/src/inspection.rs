@@ -96,10 +96,10 @@ impl LogNode {
         }
     }
 
-    /// Returns the timelines whose replica would detach a segment if it moved away now.
+    /// Returns the timelines whose replica holds a committed segment that it has not found in the store.
     pub fn list_uncompared_timelines(&self) -> Vec<TimelineId> {
         (self.replicas.iter_replicas())
-            .filter(|replica| replica.has_detachable_segment())
+            .filter(|replica| replica.has_uncompared_segment())
             .map(|replica| replica.spec.id)
             .collect()
     }

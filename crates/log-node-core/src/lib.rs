@@ -45,7 +45,6 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use walbroker_catalog::{Catalog, ConsumerSpec};
-pub use walbroker_core::detached_segments::{DetachedSegmentState, DetachedSegments};
 use walbroker_core::flow::MemoryBudget;
 use walbroker_core::links::Links;
 use walbroker_core::progress::Report;
@@ -283,33 +282,18 @@ impl LogNode {
                 segment,
                 outcome,
             } => {
-                let active = (self.context.comparisons).finish_transfer(&(timeline, segment));
-                let count = active.as_ref().map(|it| it.resumption_count);
+                let count = self
+                    .context
+                    .comparisons
+                    .finish_transfer(&(timeline, segment));
                 // A result from before a suspension may describe another store.
                 let outcome = match count == Some(self.context.store.resumption_count) {
                     true => outcome,
                     false => UploadOutcome::Failed,
                 };
                 self.update_replica(timeline, |replica, context| {
-                    match active.and_then(|it| it.unconfirmed_version) {
-                        Some(version) => replica.finish_unconfirmed_comparison(
-                            context,
-                            (segment, version),
-                            outcome,
-                        ),
-                        None => replica.finish_comparison(context, segment, outcome),
-                    }
+                    replica.finish_comparison(context, segment, outcome)
                 });
-            }
-            Completion::DetachSegments {
-                timeline,
-                is_stored,
-            } => {
-                if let Some(active) = self.context.detachments.finish_transfer(&timeline) {
-                    self.update_replica(timeline, |replica, context| {
-                        replica.finish_detachment(context, active, is_stored)
-                    });
-                }
             }
             Completion::Offload {
                 tail,
@@ -424,9 +408,6 @@ impl LogNode {
         }
         while let Some(timeline) = self.context.comparisons.pop_admissible() {
             self.update_replica(timeline, Replica::admit_comparison);
-        }
-        while let Some(timeline) = self.context.detachments.pop_admissible() {
-            self.update_replica(timeline, Replica::admit_detachment);
         }
         // Catch-up yields the disk to commits.
         if self.context.disk.get_unsynced_bytes() <= self.context.settings.transfer_bytes / 4 {

@@ -38,6 +38,7 @@ pub struct StoredReplica {
     /// The end of the log, or the start of the range that a disk of version 0.5.0 withholds.
     pub compared_lsn: Lsn,
     history: TermHistory,
+    peers: Vec<ReplicaSummary>,
     end_lsn: Lsn,
     /// The highest values in the summaries of this replica and its peers.
     discarded_lsn: Lsn,
@@ -64,6 +65,16 @@ impl ReplicaSummary {
         let Range { start, end } = uncommitted_range;
         start.max((history.find_match_lsn(start, end, &self.history)).min(self.commit_lsn))
     }
+
+    /// Returns whether one of `peers` has committed the byte before `end_lsn`, and none of those shows
+    /// that it is from another term than in `history`.
+    pub fn may_have_committed(peers: &[Self], history: &TermHistory, end_lsn: Lsn) -> bool {
+        let mut peers = peers
+            .iter()
+            .filter(|peer| end_lsn <= peer.commit_lsn)
+            .peekable();
+        peers.peek().is_some() && !peers.any(|peer| history.is_contradicted(end_lsn, &peer.history))
+    }
 }
 
 impl StoredReplica {
@@ -75,6 +86,7 @@ impl StoredReplica {
             extents: Vec::new(),
             compared_lsn: spec.start_lsn,
             history: TermHistory::default(),
+            peers: Vec::new(),
             end_lsn: spec.start_lsn,
             discarded_lsn: spec.start_lsn,
             trimmed_lsn: spec.start_lsn,
@@ -98,6 +110,12 @@ impl StoredReplica {
             peer.extend_commit_lsn(&self.history, self.committed_range.end..self.end_lsn);
         self.discarded_lsn = self.discarded_lsn.max(peer.discarded_lsn);
         self.trimmed_lsn = self.trimmed_lsn.max(peer.trimmed_lsn);
+        self.peers.push(peer.clone());
+    }
+
+    /// See [`ReplicaSummary::may_have_committed`].
+    pub fn may_be_committed(&self, end_lsn: Lsn) -> bool {
+        ReplicaSummary::may_have_committed(&self.peers, &self.history, end_lsn)
     }
 
     /// Returns the end of the bytes that this replica can upload, or that any has discarded.
@@ -166,6 +184,7 @@ pub fn list_stored_replicas(stored: &StoredState) -> Result<Vec<StoredReplica>, 
             discarded_lsn: timeline.start_lsn,
             trimmed_lsn: find_trimmed_lsn(&metadata, timeline.start_lsn),
             history: metadata.acceptor.history,
+            peers: Vec::new(),
             extents: (metadata.extents.into_iter())
                 .map(|extent| (extent.range, extent.tail, extent.offset))
                 .collect(),
@@ -206,7 +225,7 @@ mod tests {
     use walbroker_catalog::testing::{build_catalog, create_timelines};
     use walbroker_core::progress::Incarnation;
     use walbroker_core::storage::{StoredTimeline, WriteOperation};
-    use walbroker_core::{Generation, NodeId};
+    use walbroker_core::{Generation, NodeId, Term};
 
     use super::*;
     use crate::{DiskUsage, DiskVerification, NodeIdentity};
@@ -244,6 +263,30 @@ mod tests {
             _ => None,
         };
         operations.into_iter().find_map(find_metadata).unwrap()
+    }
+
+    #[test]
+    fn unproven_bytes_may_be_committed_unless_a_peer_has_committed_another_term_there() {
+        let history = TermHistory::default().start_term(Term(1), Lsn(0));
+        let build_peer = |history: TermHistory, commit_lsn| ReplicaSummary {
+            timeline: 1.into(),
+            history,
+            commit_lsn: Lsn(commit_lsn),
+            discarded_lsn: Lsn(0),
+            trimmed_lsn: Lsn(0),
+        };
+        let pruned = || build_peer(TermHistory::default().start_term(Term(3), Lsn(200)), 300);
+        let build_replacing =
+            |commit_lsn| build_peer(history.start_term(Term(2), Lsn(99)), commit_lsn);
+        for (peers, expected) in [
+            (vec![pruned()], true),
+            (vec![pruned(), build_replacing(99)], true),
+            (vec![pruned(), build_replacing(100)], false),
+            (vec![build_peer(history.clone(), 99)], false),
+        ] {
+            let result = ReplicaSummary::may_have_committed(&peers, &history, Lsn(100));
+            assert_eq!(result, expected, "{peers:?}");
+        }
     }
 
     #[test]

@@ -31,10 +31,6 @@ impl<Key: Hash + Eq, Waiting, Active> TransferQueue<Key, Waiting, Active> {
         self.active.len() < self.max_count && self.active_bytes <= self.max_bytes
     }
 
-    pub(super) fn get_active_bytes(&self) -> u64 {
-        self.active_bytes
-    }
-
     pub(super) fn is_active(&self, key: &Key) -> bool {
         self.active.contains_key(key)
     }

@@ -22,7 +22,7 @@ use walbroker_log_node_core::{
 };
 use walbroker_log_store::StoreError;
 use walbroker_proto::log::{BatchItem, ServerEvent, SessionServer};
-use walbroker_remote_store::{CatalogClient, DigestFile};
+use walbroker_remote_store::CatalogClient;
 use walbroker_service::{Inspection, ObjectVerifier, ServiceContext};
 
 use crate::LogNodeSettings;
@@ -131,7 +131,6 @@ impl EventLoop {
                 identity,
                 disk.reader.clone(),
                 disk.detached.clone(),
-                DigestFile::open(&settings.data_directory),
                 catalog.clone(),
                 context.transport.clone(),
                 verifier,
@@ -156,7 +155,7 @@ impl EventLoop {
         })
     }
 
-    /// Returns the task that compares detached segments, looks for missing ones, and learns digests.
+    /// Returns the task that drains detached segments, and looks for missing ones.
     pub(crate) fn create_segment_checks(
         &mut self,
         settings: &LogNodeSettings,
@@ -164,16 +163,13 @@ impl EventLoop {
         let (sender, receiver) = mpsc::channel(1);
         self.segment_requests = Some(receiver);
         let (storage, problems) = (self.storage.clone(), &self.health.problems);
-        let digests =
-            (storage.segment_reader.clone()).learn_digests(self.catalog.clone(), sender.clone());
         let scrubber = SegmentScrubber::new(
             self.catalog.clone(),
             settings.data_directory.clone(),
             sender,
         );
-        futures::future::join3(
-            digests,
-            storage.compare_detached_segments(problems.clone(), settings.measure_max_log_bytes()),
+        futures::future::join(
+            storage.drain_detached_segments(problems.clone()),
             scrubber.scrub_segments(problems.clone()),
         )
         .map(drop)
@@ -370,8 +366,8 @@ impl EventLoop {
         match action {
             Action::Read { task, plan } => {
                 if !self.read_batch.try_add_read(task, &plan) {
-                    let (reader, now) = (&self.storage.segment_reader, self.clock.now());
-                    let blocks = self.prefetcher.take_blocks(reader, now, &plan);
+                    let (store, now) = (self.catalog.get_store(), self.clock.now());
+                    let blocks = self.prefetcher.take_blocks(store, now, &plan);
                     self.start_task(|storage| storage.read_log(task, plan, blocks));
                 } else if self.read_batch.is_full() {
                     self.start_read_batch();
@@ -391,9 +387,6 @@ impl EventLoop {
                 segment,
                 may_delegate,
             } => self.start_task(|storage| storage.compare_segment(plan, segment, may_delegate)),
-            Action::DetachSegments(segments) => {
-                self.start_task(|storage| storage.detach_segments(*segments))
-            }
             Action::Offload { tail, plans } => {
                 self.start_task(|storage| storage.offload_tails(tail, plans))
             }

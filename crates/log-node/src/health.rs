@@ -124,7 +124,8 @@ impl HealthHooks {
         };
         if query.needs_tails {
             facts.uncompared_timelines = node.list_uncompared_timelines();
-            let files = detached.list_files();
+            let mut files = detached.list_files();
+            files.retain(|file| file.segments.range.start < file.segments.get_proven_lsn());
             (facts.uncompared_timelines).extend(files.iter().map(|file| file.segments.timeline));
         }
         for (&cause, details) in self.problems.0.lock().iter() {

@@ -13,7 +13,6 @@ mod read_ahead;
 mod registration_file;
 mod removed_disk;
 mod replacement;
-mod segment_reader;
 mod segment_scrubber;
 mod settings;
 mod startup;
@@ -142,8 +141,12 @@ async fn run_incarnation(
         (settings.fleet).build_registration(NodeRole::LogNode, listener.local_addr()?)?;
     let (sessions, session_routes) = SessionServer::new(context.transport.clone());
     let starting = async {
-        let history = HistoryFile::open(&settings.data_directory, &settings.store)?;
+        let mut history = HistoryFile::open(&settings.data_directory, &settings.store)?;
         let inputs = startup::open_inputs(settings, context, &history).await?;
+        // A node with a full disk must start, and repeats the write with its next check of the store.
+        if let Err(error) = history.upgrade_format().await {
+            tracing::warn!(%error, "cannot record the format version of data_directory");
+        }
         let (transport, catalog) = (context.transport.clone(), inputs.catalog.clone());
         let address = registration.address.clone();
         let mut guard = StoreGuard::new(

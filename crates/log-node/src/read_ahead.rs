@@ -13,8 +13,7 @@ use walbroker_core::Instant;
 use walbroker_core::flow::{Account, MemoryBudget};
 use walbroker_core::links::{HedgePolicy, HedgeSettings};
 use walbroker_log_node_core::{Block, ReadAhead, ReadPart, ReadPlan};
-
-use crate::segment_reader::SegmentReader;
+use walbroker_remote_store::RemoteStore;
 
 const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
     min_delay: Duration::from_millis(40),
@@ -86,17 +85,18 @@ impl Prefetcher {
     /// Takes the blocks of `plan`, and requests those that follow it.
     pub(crate) fn take_blocks(
         &mut self,
-        reader: &Arc<SegmentReader>,
+        store: &RemoteStore,
         now: Instant,
         plan: &ReadPlan,
     ) -> PrefetchedBlocks {
         PrefetchedBlocks(self.read_ahead.handle_read(now, plan, |range| {
-            let (reader, timeline, segment_size) =
-                (reader.clone(), plan.timeline, plan.segment_size);
+            let (store, timeline, segment_size) = (store.clone(), plan.timeline, plan.segment_size);
             let hedger = self.hedger.clone();
             let task = AbortOnDropHandle::new(tokio::spawn(async move {
-                let read_block =
-                    || (reader.read_range(timeline, segment_size, range.clone())).map(Result::ok);
+                let read_block = || {
+                    let read = store.read_segment_range(timeline, segment_size, range.clone());
+                    store.run_confirmed(read).map(Result::ok)
+                };
                 hedger
                     .run_request(range.end - range.start, read_block)
                     .await

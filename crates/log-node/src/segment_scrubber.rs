@@ -24,7 +24,7 @@ type TrimmedSegments = Vec<(TimelineId, Range<SegmentIndex>)>;
 pub(crate) type SegmentRequest = oneshot::Sender<TrimmedSegments>;
 
 /// Returns `None` once the event loop has ended.
-pub(crate) async fn request_trimmed_segments(
+async fn request_trimmed_segments(
     requests: &mpsc::Sender<SegmentRequest>,
 ) -> Option<TrimmedSegments> {
     let (sender, receiver) = oneshot::channel();

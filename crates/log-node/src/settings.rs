@@ -74,7 +74,7 @@ pub struct LogNodeSettings {
     /// list what is missing, and exit
     #[arg(long)]
     pub recover_store: bool,
-    /// With --recover-store: also upload committed segments whose digest no log node has verified
+    /// With --recover-store: also upload the segments that it lists as unproven
     #[arg(long, requires = "recover_store")]
     pub accept_uncompared_segments: bool,
 }

@@ -169,6 +169,8 @@ pub(crate) async fn recover_node(
 
     let clock = Clock::start();
     let detached = DetachedFiles::open(data_directory)?;
+    // Only version 0.5.0 uses this cache.
+    _ = std::fs::remove_file(data_directory.join("segment-digests"));
     let disk_usage = measure_usage(&store.create_reader(), &detached, budget_bytes);
     if settings.disk_budget.is_some() && disk_usage.budget_bytes < budget_bytes {
         tracing::warn!(

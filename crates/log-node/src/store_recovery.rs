@@ -2,13 +2,11 @@
 
 mod generation;
 mod tails;
-mod uncompared;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -17,15 +15,14 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use walbroker_catalog::Catalog;
 use walbroker_core::storage::{StoredState, TailId};
-use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, SegmentSize, TimelineId};
+use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_node_core::{
     ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
 };
 use walbroker_log_store::LogReader;
-use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix};
+use walbroker_remote_store::keys::format_segment_prefix;
 use walbroker_remote_store::{
-    CreateOutcome, DetachedFile, DetachedFiles, DigestFile, DigestMatch, HistoryFile,
-    ObjectReference, RemoteStore, StoreError, StoredObject, compute_segment_digest,
+    CreateOutcome, DetachedFile, DetachedFiles, HistoryFile, RemoteStore, StoreError, StoredObject,
     read_cached_catalog, read_initial_extents, retry_transient, write_cached_catalog,
     write_incomplete_timelines, write_tail_substitution,
 };
@@ -48,13 +45,16 @@ pub struct StoreRecovery {
     pub uploaded_segment_count: usize,
     /// The committed bytes of this node's timelines that are neither in the store nor on its disk.
     pub missing_ranges: Vec<(TimelineId, Range<Lsn>)>,
-    /// The committed segments on its disk that the store lacks, and whose digest no node has published.
-    pub uncompared_ranges: Vec<(TimelineId, Range<Lsn>)>,
+    /// The segments on its disk that the store lacks and needs, but whose commit no replica proves.
+    pub unproven_ranges: Vec<(TimelineId, Range<Lsn>)>,
+    /// The segments that the store has without their checksums, and that this disk cannot supply.
+    pub unprotected_ranges: Vec<(TimelineId, Range<Lsn>)>,
 }
 
 enum SegmentOutcome {
     Uploaded,
-    Uncompared,
+    Unproven,
+    Unprotected,
     /// Has the parts of the segment that are neither in the store nor on the disk.
     Skipped(Vec<Range<Lsn>>),
 }
@@ -63,7 +63,8 @@ impl StoreRecovery {
     fn record_segment(&mut self, timeline: TimelineId, range: Range<Lsn>, outcome: SegmentOutcome) {
         let (rows, ranges) = match outcome {
             SegmentOutcome::Uploaded => return self.uploaded_segment_count += 1,
-            SegmentOutcome::Uncompared => (&mut self.uncompared_ranges, vec![range]),
+            SegmentOutcome::Unproven => (&mut self.unproven_ranges, vec![range]),
+            SegmentOutcome::Unprotected => (&mut self.unprotected_ranges, vec![range]),
             SegmentOutcome::Skipped(gaps) => (&mut self.missing_ranges, gaps),
         };
         for range in ranges {
@@ -118,15 +119,12 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     .await?;
     substitution.replace_extents(&mut disk.recovery.state)?;
     write_tail_substitution(&cache_directory, &substitution)?;
-    let digests = DigestFile::open(&settings.data_directory).list_entries();
-    retry_transient(|| store.write_recovery_digests(node, &digests)).await?;
     let detached = DetachedFiles::open(&settings.data_directory)?;
     let (replicas, detached_summaries) =
         exchange_summaries(&store, node, &catalog, &disk.recovery.state, &detached).await?;
     let uploader = Uploader {
         node,
-        digests: uncompared::PublishedDigests::new(&catalog),
-        accepts_uncompared_segments: settings.accept_uncompared_segments,
+        accepts_unproven_segments: settings.accept_uncompared_segments,
         released_extents: tails::ReleasedExtents::new(
             node,
             read_initial_extents(&cache_directory),
@@ -149,7 +147,10 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     for result in results {
         recovery.uploaded_segment_count += result.uploaded_segment_count;
         recovery.missing_ranges.extend(result.missing_ranges);
-        recovery.uncompared_ranges.extend(result.uncompared_ranges);
+        recovery.unproven_ranges.extend(result.unproven_ranges);
+        recovery
+            .unprotected_ranges
+            .extend(result.unprotected_ranges);
     }
     let timelines = recovery
         .missing_ranges
@@ -237,8 +238,7 @@ async fn has_intact_object(
             result => result,
         };
         match result {
-            // `store verify --add-checksums` makes the segment readable.
-            Ok(()) | Err(StoreError::MissingChecksums { .. }) => Ok(true),
+            Ok(()) => Ok(true),
             Err(StoreError::Corrupt { .. }) => Ok(false),
             Err(StoreError::NotFound { key }) => {
                 let is_listed = listing.binary_search_by_key(&&key, |it| &it.key).is_ok();
@@ -261,8 +261,7 @@ struct Uploader {
     tails: BTreeSet<TailId>,
     released_extents: tails::ReleasedExtents,
     upload_permits: Semaphore,
-    digests: uncompared::PublishedDigests,
-    accepts_uncompared_segments: bool,
+    accepts_unproven_segments: bool,
 }
 
 impl Uploader {
@@ -278,17 +277,21 @@ impl Uploader {
             let Some(summaries) = summaries.get(&timeline) else {
                 continue;
             };
-            let commit_lsn = summaries.iter().fold(segments.uploaded_lsn, |lsn, peer| {
+            let commit_lsn = summaries.iter().fold(segments.commit_lsn, |lsn, peer| {
                 peer.extend_commit_lsn(&segments.history, lsn..segments.range.end)
             });
             for index in segments.iter_segments() {
                 let range = segments.segment_size.get_range(index);
+                let is_proven = range.end <= commit_lsn.min(segments.compared_lsn);
+                if !is_proven
+                    && !ReplicaSummary::may_have_committed(summaries, &segments.history, range.end)
+                {
+                    continue;
+                }
                 match self
-                    .recover_detached_segment(files, &file, index, range.end <= commit_lsn)
+                    .recover_detached_segment(files, &file, index, is_proven)
                     .await
                 {
-                    // The members list the missing ranges.
-                    Ok(SegmentOutcome::Skipped(_)) => {}
                     Ok(outcome) => recovery.record_segment(timeline, range, outcome),
                     Err(error) => {
                         tracing::error!(%timeline, %index, %error, "cannot upload a detached segment")
@@ -302,14 +305,12 @@ impl Uploader {
     async fn recover_detached_segment(
         &self,
         files: &DetachedFiles,
-        file: &Arc<DetachedFile>,
+        file: &DetachedFile,
         index: SegmentIndex,
-        is_committed: bool,
+        is_proven: bool,
     ) -> Result<SegmentOutcome, StoreError> {
         let (timeline, segment_size) = (file.segments.timeline, file.segments.segment_size);
-        let data =
-            retry_transient(|| files.read_segment(&self.store, self.node, file, index)).await?;
-        if !is_committed || file.segments.compared_lsn < segment_size.get_range(index).end {
+        if !is_proven {
             let check = async || {
                 self.store
                     .check_segment(timeline, segment_size, index)
@@ -317,42 +318,17 @@ impl Uploader {
             };
             if has_intact_object(&self.store, &[], check).await? {
                 return Ok(SegmentOutcome::Skipped(Vec::new()));
-            }
-            let refusal =
-                self.find_upload_refusal(timeline, segment_size, index, &data, is_committed);
-            if let Some(outcome) = refusal.await? {
-                return Ok(outcome);
+            } else if !self.accepts_unproven_segments {
+                return Ok(SegmentOutcome::Unproven);
             }
         }
+        let data =
+            retry_transient(|| files.read_segment(&self.store, self.node, file, index)).await?;
         let upload = retry_transient(|| self.store.upload_segment(timeline, index, data.clone()));
-        Ok(match upload.await? == CreateOutcome::Created {
-            true => SegmentOutcome::Uploaded,
-            false => SegmentOutcome::Skipped(Vec::new()),
+        Ok(match upload.await? {
+            CreateOutcome::Created => SegmentOutcome::Uploaded,
+            CreateOutcome::AlreadyStored => SegmentOutcome::Skipped(Vec::new()),
         })
-    }
-
-    /// Returns `None` if the uncompared `data` may be uploaded. A verified digest also proves a commit.
-    async fn find_upload_refusal(
-        &self,
-        timeline: TimelineId,
-        segment_size: SegmentSize,
-        index: SegmentIndex,
-        data: &Bytes,
-        is_committed: bool,
-    ) -> Result<Option<SegmentOutcome>, StoreError> {
-        let object = ObjectReference {
-            key: format_segment_key(timeline, index),
-            digest: compute_segment_digest(segment_size, data),
-        };
-        Ok(
-            match self.digests.match_segment(&self.store, &object).await? {
-                DigestMatch::Equal => None,
-                DigestMatch::Unknown if is_committed => {
-                    (!self.accepts_uncompared_segments).then_some(SegmentOutcome::Uncompared)
-                }
-                _ => Some(SegmentOutcome::Skipped(vec![segment_size.get_range(index)])),
-            },
-        )
     }
 
     async fn recover_replica(&self, replica: &StoredReplica) -> anyhow::Result<StoreRecovery> {
@@ -384,9 +360,10 @@ impl Uploader {
         let range = segment_size.get_range(index);
         let gaps = replica.find_gaps(range.clone(), &self.tails);
         let is_committed = range.end <= replica.committed_range.end;
-        let is_compared = is_committed && range.end <= replica.compared_lsn;
-        // The peers prove no commit in a term that they have pruned, but a verified digest does.
-        let has_segment = replica.has_segment(&range, &self.tails);
+        let is_proven = is_committed && range.end <= replica.compared_lsn;
+        // A peer proves no commit in a term that it has pruned, so such bytes may be the committed ones.
+        let has_segment = replica.has_segment(&range, &self.tails)
+            && (is_committed || replica.may_be_committed(range.end));
         let has_released_prefix = replica.extents.is_empty()
             && (range.start + 1..range.end).contains(&replica.committed_range.start);
         let check = async || {
@@ -394,40 +371,41 @@ impl Uploader {
                 .check_segment(timeline, segment_size, index)
                 .await
         };
-        let needs_upload = match gaps.is_empty() {
-            true if is_compared => check().await.is_err(),
-            true if !has_segment && !is_committed => false,
-            _ if has_intact_object(&self.store, listing, check).await? => {
-                return Ok(SegmentOutcome::Skipped(Vec::new()));
+        // What the outcome is if this disk cannot supply the segment.
+        let mut fallback = SegmentOutcome::Skipped(gaps.clone());
+        if gaps.is_empty() && !is_committed {
+            return Ok(fallback);
+        } else if gaps.is_empty() && is_proven {
+            if check().await.is_ok() {
+                return Ok(fallback);
             }
-            true => true,
-            false => has_segment || (is_committed && has_released_prefix),
-        };
-        if needs_upload {
-            let _permit = self.upload_permits.acquire().await?;
-            let Some(data) = self.read_segment(replica, range).await? else {
-                return Ok(SegmentOutcome::Skipped(gaps));
-            };
-            if !is_compared
-                && let Some(outcome) = self
-                    .find_upload_refusal(timeline, segment_size, index, &data, is_committed)
-                    .await?
-            {
-                return Ok(match is_committed {
-                    true => outcome,
-                    false => SegmentOutcome::Skipped(gaps),
-                });
+        } else {
+            match has_intact_object(&self.store, listing, check).await {
+                Ok(true) => return Ok(SegmentOutcome::Skipped(Vec::new())),
+                Ok(false) => {}
+                Err(StoreError::MissingChecksums { .. }) if is_proven => {
+                    fallback = SegmentOutcome::Unprotected
+                }
+                Err(StoreError::MissingChecksums { .. }) => return Ok(SegmentOutcome::Unprotected),
+                Err(error) => return Err(error.into()),
             }
-            let upload =
-                retry_transient(|| self.store.upload_segment(timeline, index, data.clone()));
-            return match upload.await {
-                Err(error @ StoreError::Mismatch { .. }) => anyhow::bail!(
-                    "{error}. This disk has the committed bytes: delete that object, and repeat the recovery"
-                ),
-                result => Ok(result.map(|_| SegmentOutcome::Uploaded)?),
-            };
+            if !(gaps.is_empty() || has_segment || (is_committed && has_released_prefix)) {
+                return Ok(fallback);
+            }
         }
-        Ok(SegmentOutcome::Skipped(gaps))
+        let _permit = self.upload_permits.acquire().await?;
+        let Some(data) = self.read_segment(replica, range).await? else {
+            return Ok(fallback);
+        };
+        if !is_proven && !self.accepts_unproven_segments {
+            return Ok(SegmentOutcome::Unproven);
+        }
+        match retry_transient(|| self.store.upload_segment(timeline, index, data.clone())).await {
+            Err(error @ StoreError::Mismatch { .. }) => anyhow::bail!(
+                "{error}. This disk has the committed bytes: delete that object, and repeat the recovery"
+            ),
+            result => Ok(result.map(|_| SegmentOutcome::Uploaded)?),
+        }
     }
 
     /// Returns `None` if the disk starts within `range`, and no tail object holds the earlier bytes.
@@ -470,6 +448,7 @@ impl Uploader {
 
 #[cfg(test)]
 mod tests {
+    use walbroker_remote_store::keys::format_segment_key;
     use walbroker_remote_store::{StoreSettings, initialize_cluster};
 
     use super::*;

@@ -17,12 +17,11 @@ use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_log_node_core::{Completion, NodeIdentity, ReadPart, ReadPlan, TaskId};
 use walbroker_log_store::LogReader;
 use walbroker_proto::Transport;
-use walbroker_remote_store::{CatalogClient, DetachedFiles, DigestFile, RemoteStore, StoreError};
+use walbroker_remote_store::{CatalogClient, DetachedFiles, RemoteStore, StoreError};
 use walbroker_service::ObjectVerifier;
 
 use crate::peer_reader::{PeerReader, read_from_peers};
 use crate::read_ahead::PrefetchedBlocks;
-use crate::segment_reader::SegmentReader;
 
 const MAX_DISK_READ_COUNT: usize = 4;
 const MAX_TAIL_DELETION_COUNT: usize = 16;
@@ -65,7 +64,6 @@ pub(crate) struct Storage {
     reader: LogReader,
     detached: Arc<DetachedFiles>,
     remote: RemoteStore,
-    pub(crate) segment_reader: Arc<SegmentReader>,
     verifier: Arc<ObjectVerifier>,
     catalog: CatalogClient,
     peers: Arc<Mutex<PeerReader>>,
@@ -83,17 +81,11 @@ impl Storage {
         identity: NodeIdentity,
         reader: LogReader,
         detached: Arc<DetachedFiles>,
-        digests: DigestFile,
         catalog: CatalogClient,
         transport: Transport,
         verifier: Arc<ObjectVerifier>,
     ) -> Self {
         Self {
-            segment_reader: Arc::new(SegmentReader::new(
-                catalog.get_store().clone(),
-                verifier.clone(),
-                digests,
-            )),
             verifier,
             peers: Arc::new(PeerReader::new(identity, catalog.clone(), transport).into()),
             node: identity.node,
@@ -170,7 +162,7 @@ impl Storage {
             let put = self.remote.put_tail(self.node, tail, data, index);
             let (object, counter_check) = tokio::join!(put, self.verifier.check_last_counter());
             let object = counter_check.and(object)?;
-            anyhow::Ok(self.verifier.wait_for_verification(&object).await?)
+            anyhow::Ok(self.verifier.confirm_upload(&object.key).await?)
         };
         let is_stored = (offload.await)
             .inspect_err(|error| tracing::warn!(%error, "tail offload failed"))
@@ -320,9 +312,11 @@ impl Storage {
         let timeline = plan.timeline;
         Ok(match part {
             ReadPart::Segment(range) => {
-                self.segment_reader
-                    .read_range(timeline, plan.segment_size, range)
-                    .await?
+                // A segment's checksums also pass in a copy that another fleet has changed.
+                let read = self
+                    .remote
+                    .read_segment_range(timeline, plan.segment_size, range);
+                self.remote.run_confirmed(read).await?
             }
             ReadPart::Tail(tail, range) => {
                 let result = self.remote.read_tail_range(self.node, tail, range).await;

@@ -68,16 +68,6 @@ impl RemoteStore {
         Ok(digest)
     }
 
-    /// Like [`Self::read_digest`], but always with one small read. It returns what a segment's uploader
-    /// has sent, which permits no replica to discard its bytes.
-    pub async fn read_declared_digest(
-        &self,
-        key: &str,
-        expected_bytes: u64,
-    ) -> Result<ObjectDigest, StoreError> {
-        Ok(self.read_suffix_digest(key, expected_bytes, 0).await?.0)
-    }
-
     /// Also returns the reply, unless the object ends before the range. It sends a ranged GET,
     /// because the reply to a HEAD has no error code.
     async fn read_suffix_digest(
@@ -150,7 +140,12 @@ mod tests {
             .unwrap();
         let has_suffix = async |index, suffix: &[u8]| {
             let size = (data.len() as u64).try_into().unwrap();
-            let (first_block, digest) = crate::segments::compute_suffix_digest(size, suffix);
+            let blocks = &suffix[suffix.len() % (1 << 16)..];
+            let first_block = ((data.len() - blocks.len()) >> 16) as u32;
+            let digest = ObjectDigest {
+                byte_count: data.len() as u64,
+                ..crate::compute_segment_digest(size, blocks)
+            };
             let key = format_segment_key(1.into(), SegmentIndex(index));
             store
                 .has_matching_object(&ObjectReference { key, digest }, first_block)

@@ -61,12 +61,14 @@ pub struct HistoryFile {
     path: PathBuf,
     record: Record,
     settings_hash: u64,
+    has_current_format: bool,
 }
 
 impl HistoryFile {
     /// Reads the file. A damaged one counts as absent, like any other part of a damaged disk.
     pub fn open(data_directory: &Path, settings: &StoreSettings) -> Result<Self, StoreError> {
         let path = data_directory.join(FILE_NAME);
+        let mut has_current_format = false;
         let record = match std::fs::read(&path) {
             Ok(content) => match decode_record(&content) {
                 Err(error @ StoreError::Corrupt { .. }) => {
@@ -77,7 +79,10 @@ impl HistoryFile {
                     write_counter: 0,
                     ..ENVELOPE_V1.decode_value(FILE_NAME, &content)?
                 },
-                result => result?,
+                result => {
+                    has_current_format = true;
+                    result?
+                }
             },
             Err(cause) if cause.kind() == ErrorKind::NotFound => Record::default(),
             Err(cause) if Errno::from_io_error(&cause) == Some(Errno::IO) => {
@@ -91,6 +96,7 @@ impl HistoryFile {
         Ok(Self {
             path,
             record,
+            has_current_format,
             settings_hash: xxh3_64(names.join("\n").as_bytes()),
         })
     }
@@ -125,7 +131,7 @@ impl HistoryFile {
         self.record.recovered_position
     }
 
-    /// Returns a cross-checked segment that no write counter covers yet.
+    /// Returns an uploaded segment that no write counter covers yet.
     pub fn get_expected_segment(&self) -> Option<(TimelineId, SegmentIndex)> {
         self.record.expected_segment
     }
@@ -140,6 +146,15 @@ impl HistoryFile {
             ..self.record
         })
         .await
+    }
+
+    /// Durably gives the file the current format version, by which version 0.3.0 refuses the disk.
+    pub async fn upgrade_format(&mut self) -> Result<(), StoreError> {
+        if self.has_current_format {
+            return Ok(());
+        }
+        self.save_record(self.record).await?;
+        self.sync_directory().await
     }
 
     /// Durably sets [`Self::get_saved_counter`] and [`Self::get_store_id`].
@@ -187,7 +202,7 @@ impl HistoryFile {
     }
 
     async fn save_record(&mut self, record: Record) -> Result<(), StoreError> {
-        if record != self.record {
+        if record != self.record || !self.has_current_format {
             let path = self.path.clone();
             run_blocking(move || {
                 replace_file(
@@ -202,7 +217,7 @@ impl HistoryFile {
                 .map_err(|cause| StoreError::Io { path, cause })
             })
             .await?;
-            self.record = record;
+            (self.record, self.has_current_format) = (record, true);
         }
         Ok(())
     }

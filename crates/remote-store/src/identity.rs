@@ -252,6 +252,15 @@ impl RemoteStore {
         result
     }
 
+    /// Runs `request` beside [`Self::confirm_identity`], and returns its result only if that passes.
+    pub async fn run_confirmed<T>(
+        &self,
+        request: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        let (result, confirmation) = tokio::join!(request, self.confirm_identity());
+        confirmation.and(result)
+    }
+
     /// `None` for the marker or the record rests on one 404.
     pub(crate) async fn read_identity(&self) -> Result<Option<StoredIdentity>, StoreError> {
         let Some((marker, fingerprint)) = self.read_marker().await? else {

@@ -44,7 +44,6 @@ cfg_if::cfg_if! {
         mod credential_tests;
         mod deletion;
         mod detached_files;
-        mod digest_file;
         mod digests;
         mod directory;
         mod directory_threads;
@@ -75,8 +74,7 @@ cfg_if::cfg_if! {
         pub use adoption::AdoptionSource;
         pub use catalog::{CatalogFollower, initialize_cluster, read_cached_catalog, write_cached_catalog};
         pub use connections::get_max_request_count;
-        pub use detached_files::{DetachedFile, DetachedFiles};
-        pub use digest_file::{DigestFile, DigestMatch, DigestSet};
+        pub use detached_files::{DetachedFile, DetachedFiles, DetachedSegments};
         pub use digests::ObjectReference;
         pub use history_file::HistoryFile;
         pub use identity::StoreId;

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::keys::{format_checksums_key, format_segment_key};
 use crate::retry::retry_corrupt_read;
 use crate::store::ObjectPart;
-use crate::{CreateOutcome, ObjectReference, RemoteStore, StoreError};
+use crate::{CreateOutcome, RemoteStore, StoreError};
 
 const CHECKSUMS_ATTRIBUTE: Attribute =
     Attribute::Metadata(std::borrow::Cow::Borrowed("walbroker-checksums-v1"));
@@ -52,25 +52,6 @@ pub fn compute_segment_digest(segment_size: SegmentSize, data: &[u8]) -> ObjectD
         byte_count: data.len() as u64,
         checksum: xxh3_64(format_checksums(data, get_block_bytes(segment_size)).as_bytes()),
     }
-}
-
-/// Returns the first checksum block that lies wholly in a segment's `suffix`, and the digest of the
-/// blocks from there on.
-pub(crate) fn compute_suffix_digest(
-    segment_size: SegmentSize,
-    suffix: &[u8],
-) -> (u32, ObjectDigest) {
-    let (byte_count, block_bytes) = (segment_size.to_bytes(), get_block_bytes(segment_size));
-    let blocks = &suffix[suffix.len() % block_bytes as usize..];
-    let checksum = compute_segment_digest(segment_size, blocks).checksum;
-    let first_block = (byte_count - blocks.len() as u64) / block_bytes;
-    (
-        first_block as u32,
-        ObjectDigest {
-            byte_count,
-            checksum,
-        },
-    )
 }
 
 /// Hashes the part of a segment's `checksums` that covers the blocks from `first_block` on.
@@ -145,20 +126,9 @@ impl RemoteStore {
         segment_size: SegmentSize,
         range: Range<Lsn>,
     ) -> Result<Bytes, StoreError> {
-        let read = self.read_segment_range_with_references(timeline, segment_size, range);
-        Ok(read.await?.0)
-    }
-
-    /// Also returns each segment that was read, with the digest of the checksums that its bytes passed.
-    pub async fn read_segment_range_with_references(
-        &self,
-        timeline: TimelineId,
-        segment_size: SegmentSize,
-        range: Range<Lsn>,
-    ) -> Result<(Bytes, Vec<ObjectReference>), StoreError> {
         self.get_suspension().require_inactive()?;
         self.confirm_cluster().await?;
-        let (mut parts, mut objects) = (Vec::new(), Vec::new());
+        let mut parts = Vec::new();
         let mut lsn = range.start;
         while lsn < range.end {
             let index = segment_size.get_index(lsn);
@@ -167,16 +137,13 @@ impl RemoteStore {
             let offsets = lsn - segment.start..end_lsn - segment.start;
             let key = format_segment_key(timeline, index);
             let read = || self.read_segment_part(&key, segment_size, offsets.clone());
-            let (data, digest) = retry_corrupt_read(read).await?;
-            parts.push(data);
-            objects.push(ObjectReference { key, digest });
+            parts.push(retry_corrupt_read(read).await?);
             lsn = end_lsn;
         }
-        let data = match parts.as_slice() {
+        Ok(match parts.as_slice() {
             [part] => part.clone(),
             parts => parts.concat().into(),
-        };
-        Ok((data, objects))
+        })
     }
 
     /// Returns the checksums of segment `key`, of which `part` has been read.
@@ -231,7 +198,7 @@ impl RemoteStore {
         key: &str,
         segment_size: SegmentSize,
         offsets: Range<u64>,
-    ) -> Result<(Bytes, ObjectDigest), StoreError> {
+    ) -> Result<Bytes, StoreError> {
         let block_bytes = get_block_bytes(segment_size);
         let first_block = offsets.start / block_bytes;
         let aligned = first_block * block_bytes..offsets.end.next_multiple_of(block_bytes);
@@ -260,13 +227,8 @@ impl RemoteStore {
                 format!("checksum mismatch in bytes {aligned:?}"),
             ));
         }
-        let digest = ObjectDigest {
-            byte_count: part.object_bytes,
-            checksum: xxh3_64(&checksums),
-        };
-        let data = part.data.slice(
+        Ok(part.data.slice(
             (offsets.start - aligned.start) as usize..(offsets.end - aligned.start) as usize,
-        );
-        Ok((data, digest))
+        ))
     }
 }

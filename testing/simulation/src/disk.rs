@@ -7,19 +7,15 @@ use bytes::Bytes;
 use walbroker_catalog::Catalog;
 use walbroker_catalog::registration::RegistrationHistory;
 use walbroker_core::storage::{StoredState, StoredTimeline, WriteOperation};
-use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex, TimelineId};
+use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_log_node_core::{DiskUsage, DiskVerification};
 
-use crate::detachment::DetachedSegment;
 use crate::timeline::LogExtent;
 use crate::world::World;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Disk {
     pub(crate) logs: BTreeMap<TimelineId, LogExtent>,
-    pub(crate) detached_segments: BTreeMap<(TimelineId, SegmentIndex), DetachedSegment>,
-    /// The content stands for its digest.
-    pub(crate) verified_segments: BTreeMap<(TimelineId, SegmentIndex), Bytes>,
     timeline_metadata: BTreeMap<TimelineId, Bytes>,
     node_metadata: Option<Bytes>,
     /// Discarded bytes that compaction has not freed yet.
@@ -65,12 +61,7 @@ impl Disk {
     }
 
     fn get_live_bytes(&self) -> u64 {
-        let detached = self.detached_segments.values().map(|it| it.disk_bytes);
-        self.logs
-            .values()
-            .map(|log| log.data.len() as u64)
-            .chain(detached)
-            .sum()
+        self.logs.values().map(|log| log.data.len() as u64).sum()
     }
 
     fn locate_lsn(&mut self, timeline: TimelineId, lsn: Lsn) -> (&mut LogExtent, usize) {

@@ -12,7 +12,6 @@
 
 mod checker;
 mod coverage;
-mod detachment;
 mod disk;
 mod faults;
 mod fleet;

@@ -21,6 +21,8 @@ use crate::{Fault, LOG_NODES, SEGMENT_BYTES};
 
 /// The longest time after its failure at which a request can still take effect.
 const MAX_LATE_DELAY: Duration = Duration::from_secs(8);
+/// The highest `store_timeout` that a node accepts.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How the object store treats one node's requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,8 +132,6 @@ pub(crate) enum StoreReply {
     Failure,
     /// A conditional write met other content.
     Conflict,
-    /// Detached bytes differ from an object whose digest a member has verified.
-    Superseded,
     Tails(TailListing),
     Manifest(Manifest),
 }
@@ -139,8 +139,6 @@ pub(crate) enum StoreReply {
 #[derive(Debug, Default)]
 pub(crate) struct ObjectStore {
     pub(crate) segments: BTreeMap<(TimelineId, SegmentIndex), Bytes>,
-    /// The segments that were written to the copy of the store.
-    pub(crate) copied_segments: BTreeSet<(TimelineId, SegmentIndex)>,
     pub(crate) tails: BTreeMap<(NodeId, TailId), TailObject>,
     pub(crate) intents: BTreeSet<(NodeId, DeletionIntent)>,
     pub(crate) manifests: BTreeMap<TimelineId, Manifest>,
@@ -292,6 +290,10 @@ impl World {
             self.coverage.count_variant("wrong_answer", &constant);
         }
         is_wrong
+    }
+
+    pub(crate) fn is_store_timing_out(&self, node: NodeId) -> bool {
+        matches!(self.find_store_fault(node), Some(StoreFault::Latency(delay)) if delay > STORE_TIMEOUT)
     }
 
     /// Returns whether a read by `node` succeeds now.

@@ -1,13 +1,13 @@
-//! The verification of objects by other log nodes, and processes that use a copy of the store.
+//! Checks of the store's identity, the verification of objects by other log nodes, and
+//! processes that use a copy of the store.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::seq::SliceRandom;
+use walbroker_core::NodeId;
 use walbroker_core::store_verification::{
     HEDGE_SETTINGS, VerificationResult, VerificationRound, VerifierReply,
 };
-use walbroker_core::{NodeId, SegmentIndex, TimelineId};
 
 use crate::process::Input;
 use crate::store::{StoreReply, StoreRequest};
@@ -22,40 +22,6 @@ impl World {
         self.schedule_event(latency, Event::Store(request, Some(process)));
     }
 
-    /// Returns whether `node`, or a member that it reaches, has verified `data` as the segment `key`.
-    pub(crate) fn is_verified_by_member(
-        &self,
-        node: NodeId,
-        key: (TimelineId, SegmentIndex),
-        data: &Bytes,
-    ) -> bool {
-        let is_reachable = |&peer: &NodeId| {
-            self.disks[&peer].marker.is_some()
-                && !(self.faults.iter())
-                    .any(|it| it.blocks_packet(node, peer) || it.blocks_packet(peer, node))
-        };
-        (self.catalog.get_timeline(key.0).into_iter())
-            .flat_map(|spec| spec.membership.iter_peers(node))
-            .filter(is_reachable)
-            .chain([node])
-            .any(|member| self.disks[&member].verified_segments.get(&key) == Some(data))
-    }
-
-    /// Compares `data`, which no member has verified, with the segment `key`, and stores nothing.
-    pub(crate) fn compare_unproven_segment(
-        &self,
-        node: NodeId,
-        key: (TimelineId, SegmentIndex),
-        data: &Bytes,
-    ) -> StoreReply {
-        match self.store.segments.get(&key) {
-            None => StoreReply::Failure,
-            Some(stored) if stored == data => StoreReply::Success,
-            Some(stored) if self.is_verified_by_member(node, key, stored) => StoreReply::Superseded,
-            Some(_) => StoreReply::Conflict,
-        }
-    }
-
     fn is_trusted(&self, process: ProcessId) -> bool {
         self.relocated_processes.get(&process) != Some(&false)
     }
@@ -68,56 +34,43 @@ impl Simulation {
         use StoreRequest::*;
         let is_relocated = self.world.relocated_processes.contains_key(&process);
         let (reply, duration) = match request {
-            VerifySegment(..) | VerifyManifest(..) => self.verify_object(process),
+            VerifySegment(..) => self.confirm_identity(process),
+            VerifyManifest(..) => self.verify_object(process),
             DelegateComparison(timeline, segment, ref data) => {
                 match self.world.store.segments.get(&(timeline, segment)) == Some(data) {
                     true => self.verify_object(process),
                     false => (StoreReply::Failure, Duration::ZERO),
                 }
             }
-            CompareSegment(timeline, segment, ..) if is_relocated => {
-                match self.world.store.copied_segments.insert((timeline, segment)) {
-                    true => self.verify_object(process),
-                    false => (StoreReply::Success, Duration::ZERO),
-                }
-            }
-            CompareSegment(timeline, segment, ..) => {
-                let is_found = self.world.store.segments.contains_key(&(timeline, segment))
-                    && !self.world.draw_false_not_found();
-                match self.world.apply_store_request(request.clone()) {
-                    StoreReply::Success if !is_found => self.verify_object(process),
-                    reply => (reply, Duration::ZERO),
-                }
-            }
+            CompareSegment(..) if is_relocated => self.confirm_identity(process),
             PutTail(..) => {
                 if !is_relocated {
                     self.world.apply_store_request(request.clone());
                 }
-                self.verify_object(process)
+                self.confirm_identity(process)
             }
             _ if !is_relocated => (
                 self.world.apply_store_request(request.clone()),
                 Duration::ZERO,
             ),
             // A probe fails, as it does in a suspended process.
-            PutSegment(timeline, segment, _) => {
-                self.world.store.copied_segments.insert((timeline, segment));
-                (StoreReply::Success, Duration::ZERO)
-            }
+            PutSegment(..) => (StoreReply::Success, Duration::ZERO),
             _ => (StoreReply::Failure, Duration::ZERO),
         };
-        if let VerifySegment(timeline, segment)
-        | CompareSegment(timeline, segment, ..)
-        | DelegateComparison(timeline, segment, _) = request
-            && matches!(reply, StoreReply::Success)
-            && let Some(data) = self.world.store.segments.get(&(timeline, segment)).cloned()
-        {
-            let disk = self.world.get_disk_mut(process.node);
-            disk.verified_segments.insert((timeline, segment), data);
-        }
         let delay = duration + self.world.draw_latency();
         self.world
             .schedule_input(delay, process, Input::StoreReply(request, reply));
+    }
+
+    fn confirm_identity(&mut self, process: ProcessId) -> (StoreReply, Duration) {
+        let world = &mut self.world;
+        let duration = world.reserve_link(process.node, 0);
+        if world.relocated_processes.contains_key(&process) {
+            world.coverage.count_path("copy.Denied");
+        } else if world.draw_store_success(process.node) && !world.draw_false_not_found() {
+            return (StoreReply::Success, duration);
+        }
+        (StoreReply::Failure, duration)
     }
 
     fn verify_object(&mut self, writer: ProcessId) -> (StoreReply, Duration) {

@@ -11,7 +11,7 @@ use walbroker_core::{Instant, Lsn, NodeId, SegmentSize};
 /// expire. Only later segments bear that cost now, and the next move waits for those.
 ///
 /// It also waits until the leaving replica has compared and trimmed the segments that the joining one
-/// has not copied, because the store may have lost them. After that wait, the leaving node detaches them.
+/// has not copied, because the store may have lost them. After that wait, the leaving replica stays until it has compared them.
 #[derive(Clone, Copy, Debug)]
 pub struct UploadBarrier {
     leaving: NodeId,

@@ -20,12 +20,19 @@ pub(crate) async fn run_command(settings: LogNodeSettings) -> anyhow::Result<()>
         recovery.catalog_version,
         format_count(recovery.uploaded_segment_count as u64, "segment")
     );
-    if !recovery.uncompared_ranges.is_empty() {
+    if !recovery.unproven_ranges.is_empty() {
         text += &format!(
-            "committed segments on this disk that the store lacks, and whose digest no log node has verified:\n{}\n\
+            "unproven segments, which the store lacks and this disk holds without a proof of their commit:\n{}\n\
              If they remain after every node's second run, keep this disk, and add --accept-uncompared-segments. \
-             They are correct unless a faulty writer has sent this node other bytes than its peers.\n",
-            format_ranges(&recovery.uncompared_ranges)
+             They are correct unless a later writer has replaced them before their commit.\n",
+            format_ranges(&recovery.unproven_ranges)
+        );
+    }
+    if !recovery.unprotected_ranges.is_empty() {
+        text += &format!(
+            "segments that the store has without checksums:\n{}\n\
+             They are unreadable until you run `walbroker store verify --add-checksums` on the started cluster.\n",
+            format_ranges(&recovery.unprotected_ranges)
         );
     }
     write_output(text.as_bytes())

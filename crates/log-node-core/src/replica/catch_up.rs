@@ -146,9 +146,7 @@ impl Replica {
             self.raise_alarm(context, Alarm::LogLost);
         }
         let is_accepted = !is_contradicted && self.accept_donor(context, donor, &state);
-        let is_detaching = is_accepted
-            && !self.detach_for_adoption(context, &state.history, Some(&state.progress));
-        if is_accepted && !is_detaching {
+        if is_accepted {
             self.adopt_donor_log(context, &state);
             if lsn <= self.acceptor.end_lsn {
                 // Bytes that the disk budget refuses count as a miss, and are fetched again.
@@ -171,7 +169,7 @@ impl Replica {
         if let Some(catch_up) = self.get_fetch_from(donor) {
             catch_up.record_donor_end(state.progress.flush_lsn);
             self.finish_attempt(context, has_advanced);
-            if self.is_log_unsettled(context) && !is_contradicted && !is_detaching {
+            if self.is_log_unsettled(context) && !is_contradicted {
                 self.start_due_tail_recovery(context, &state);
             }
         }
@@ -294,10 +292,8 @@ impl Replica {
         let lsn = state.progress.start_lsn;
         if self.acceptor.end_lsn < lsn {
             self.learn_commit(state.progress.term, lsn);
-            if (self.detachment.is_none() && self.is_awaiting_comparison(context, &state.progress))
-                || !self.detach_for_catch_up(context, lsn)
-            {
-                return self.queue_comparison(context);
+            if !self.prepare_discard(context) {
+                return;
             }
             self.reset_log(context, lsn);
             self.log.record_when_durable(

@@ -1,13 +1,13 @@
 //! A replica discards a segment only after it has found its own bytes in its own store.
 //!
-//! `uploaded_lsn` is a peer's word. That peer may use a copy of the bucket or have other bytes, and
-//! the bucket may since have been restored. The results are not stored, so a restart repeats them.
-//! Only a replica whose store fails while its disk fills lets other nodes look for its digest.
+//! `uploaded_lsn` is only a peer's report. That peer may have other bytes or an exact copy of the
+//! store, and the store may since have been restored. The results are not stored, so a restart repeats
+//! them. A replica whose store fails lets other nodes look for its digest, but only while its disk fills
+//! or its whole log must go: for catch-up from beyond its end, or after a move.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use walbroker_core::progress::Progress;
 use walbroker_core::protocol::Alarm;
 use walbroker_core::{Instant, Lsn, SegmentIndex, SegmentSize};
 
@@ -21,14 +21,10 @@ pub(crate) const MAX_COMPARISON_COUNT: usize = 256;
 const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A mismatch lasts until an operator acts, and each attempt transfers the whole segment.
 const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(3);
-/// After this time without a commit, a quorum is assumed to need this replica.
-const COMMIT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a replica that commits need waits for the comparisons of a working store.
-const CATCH_UP_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct SegmentComparisons {
-    /// Every segment below it has matched, is detached, or was never held.
+    /// Every segment below it has matched, or was never held.
     pub(super) matched_lsn: Lsn,
     pending: Option<Box<PendingComparisons>>,
 }
@@ -42,18 +38,8 @@ struct PendingComparisons {
     /// The last outcome of the segment at `matched_lsn`, and when that segment alone is retried.
     failure: Option<(UploadOutcome, Instant)>,
     is_queued: bool,
-    /// The end of bytes that await a commit, and when this replica learned of them.
-    uncommitted_end: Option<(Lsn, Instant)>,
-    /// When catch-up began to wait for these comparisons.
-    wait_start_time: Option<Instant>,
-}
-
-/// A comparison in flight.
-#[derive(Debug)]
-pub(crate) struct ActiveComparison {
-    pub(crate) resumption_count: u64,
-    /// The log version of a segment that is not known to be committed.
-    pub(crate) unconfirmed_version: Option<u64>,
+    /// The whole log is discarded once its committed segments have matched, whatever `uploaded_lsn` is.
+    precedes_discard: bool,
 }
 
 impl SegmentComparisons {
@@ -69,7 +55,7 @@ impl SegmentComparisons {
     }
 
     /// `cursor` may have skipped `segment` while a comparison of it was in flight.
-    pub(super) fn rewind_cursor(&mut self, segment: SegmentIndex) {
+    fn rewind_cursor(&mut self, segment: SegmentIndex) {
         if let Some(pending) = &mut self.pending {
             pending.cursor = pending.cursor.min(segment);
         }
@@ -81,16 +67,47 @@ impl SegmentComparisons {
 }
 
 impl Replica {
-    /// Returns the end of the segments that are cross-checked, and have matched on this replica.
+    /// Returns the end of the segments that are uploaded, and have matched on this replica.
     pub(super) fn get_matched_lsn(&self) -> Lsn {
         self.comparisons
             .matched_lsn
             .min(self.uploader.get_uploaded_lsn())
     }
 
-    pub(super) fn has_unmatched_segment(&self) -> bool {
+    /// Returns whether the log holds a committed segment that has not matched.
+    pub(crate) fn has_uncompared_segment(&self) -> bool {
+        self.comparisons.matched_lsn < self.spec.segment_size.round_down(self.acceptor.commit_lsn)
+    }
+
+    pub(super) fn precedes_discard(&self) -> bool {
+        (self.comparisons.pending.as_ref()).is_some_and(|pending| pending.precedes_discard)
+    }
+
+    /// Returns the end of the segments that are due for a comparison.
+    fn get_comparison_end_lsn(&self) -> Lsn {
         let complete_lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
-        self.comparisons.matched_lsn < complete_lsn.min(self.uploader.get_uploaded_lsn())
+        if self.precedes_discard() {
+            return complete_lsn;
+        }
+        complete_lsn.min(self.uploader.get_uploaded_lsn())
+    }
+
+    pub(super) fn has_due_comparison(&self) -> bool {
+        self.comparisons.matched_lsn < self.get_comparison_end_lsn()
+    }
+
+    /// Returns whether the whole log may be discarded. Otherwise it compares the remaining segments,
+    /// and the caller asks again.
+    pub(crate) fn prepare_discard(&mut self, context: &mut Context) -> bool {
+        if !self.has_uncompared_segment() {
+            return true;
+        }
+        self.comparisons
+            .pending
+            .get_or_insert_default()
+            .precedes_discard = true;
+        self.queue_comparison(context);
+        false
     }
 
     /// Returns the uploaded segment whose object differs from this replica's bytes.
@@ -102,56 +119,11 @@ impl Replica {
         })
     }
 
-    /// Returns whether catch-up from `donor` waits instead of detaching segments. After a mismatch,
-    /// or for a slow, failing or suspended store, it waits only while the peers commit without it.
-    pub(super) fn is_awaiting_comparison(&mut self, context: &Context, donor: &Progress) -> bool {
-        if !self.has_unmatched_segment() {
-            return false;
-        }
-        let pending = self.comparisons.pending.get_or_insert_default();
-        let wait_duration = context.now - *pending.wait_start_time.get_or_insert(context.now);
-        let is_store_usable = !context.store.is_suspended
-            && self.comparisons.get_failure().is_none()
-            && wait_duration < CATCH_UP_WAIT_TIMEOUT;
-        // A writer may reach only one peer. Only its commit of its own bytes disproves that.
-        let (end_lsn, commit_lsn) = match self.writer_session {
-            Some(_) => (
-                self.get_announced_lsn()
-                    .max(self.acceptor.history.get_adopted_lsn() + 1)
-                    .max(donor.flush_lsn),
-                self.gap.as_ref().map_or(Lsn(0), |gap| gap.commit_lsn),
-            ),
-            None => (donor.flush_lsn, self.witnessed.lsn.max(donor.commit_lsn)),
-        };
-        let pending = self.comparisons.pending.get_or_insert_default();
-        pending.uncommitted_end = (pending.uncommitted_end.into_iter())
-            .chain([(end_lsn, context.now)])
-            .find(|&(lsn, _)| lsn > commit_lsn);
-        let is_commit_stalled = (pending.uncommitted_end)
-            .is_some_and(|(_, time)| context.now - time >= COMMIT_STALL_TIMEOUT);
-        let mut peers = self.spec.membership.iter_peers(context.node);
-        is_store_usable || (!is_commit_stalled && peers.all(|peer| context.is_peer_alive(peer)))
-    }
-
     /// Forgets all results, which may describe another store.
     pub(crate) fn restart_comparisons(&mut self, context: &mut Context) {
         self.comparisons = SegmentComparisons::new(self.spec.segment_size, &self.log);
-        self.detachment = None;
         self.clear_resolved_mismatch();
         self.trim_log(context);
-    }
-
-    /// Leaves the segments below `lsn`, and any mismatch among them, to the driver.
-    pub(super) fn skip_comparisons(&mut self, lsn: Lsn) {
-        if lsn <= self.comparisons.matched_lsn {
-            return;
-        }
-        self.comparisons.matched_lsn = lsn;
-        if let Some(pending) = &mut self.comparisons.pending {
-            pending.matched_segments.clear();
-            (pending.cursor, pending.failure) = (SegmentIndex(0), None);
-        }
-        self.clear_resolved_mismatch();
     }
 
     pub(super) fn clear_resolved_mismatch(&mut self) {
@@ -177,39 +149,18 @@ impl Replica {
             pending.is_queued = false;
         }
         if let Some(segment) = self.find_due_comparison(context) {
-            self.start_comparison(context, segment, None);
+            let resumption_count = context.store.resumption_count;
+            context
+                .comparisons
+                .start_transfer((self.spec.id, segment), 0, resumption_count);
+            let action = Action::CompareSegment {
+                plan: self.plan_read(self.spec.segment_size.get_range(segment)),
+                segment,
+                may_delegate: self.precedes_discard() || self.is_under_disk_pressure(context),
+            };
+            context.actions.push_back(action);
             self.queue_comparison(context);
         }
-    }
-
-    /// Compares a segment that an adoption truncates, unless that must wait. The adoption retries.
-    pub(super) fn compare_unconfirmed_segment(&self, context: &mut Context, segment: SegmentIndex) {
-        if may_compare(context)
-            && context.comparisons.has_capacity()
-            && !context.comparisons.is_active(&(self.spec.id, segment))
-        {
-            self.start_comparison(context, segment, Some(self.log.get_version()));
-        }
-    }
-
-    fn start_comparison(
-        &self,
-        context: &mut Context,
-        segment: SegmentIndex,
-        unconfirmed_version: Option<u64>,
-    ) {
-        let plan = self.plan_read(self.spec.segment_size.get_range(segment));
-        let active = ActiveComparison {
-            resumption_count: context.store.resumption_count,
-            unconfirmed_version,
-        };
-        (context.comparisons).start_transfer((self.spec.id, segment), 0, active);
-        let may_delegate = self.is_under_disk_pressure(context);
-        (context.actions).push_back(Action::CompareSegment {
-            plan,
-            segment,
-            may_delegate,
-        });
     }
 
     /// Handles the result of a comparison, or this replica's own successful upload.
@@ -238,7 +189,7 @@ impl Replica {
             (next_segment, pending.failure) = (next_segment.next(), None);
         }
         self.comparisons.matched_lsn = segment_size.get_range(next_segment).start;
-        if !self.has_unmatched_segment() {
+        if !self.has_due_comparison() {
             (self.comparisons.pending).take_if(|pending| pending.matched_segments.is_empty());
             if self.catch_up.is_some() && self.acceptor.end_lsn < self.uploader.get_uploaded_lsn() {
                 self.request_catch_up(context);
@@ -265,9 +216,7 @@ impl Replica {
 
     fn find_due_comparison(&mut self, context: &Context) -> Option<SegmentIndex> {
         let segment_size = self.spec.segment_size;
-        let end_lsn = self
-            .get_readable_lsn()
-            .min(self.uploader.get_uploaded_lsn());
+        let end_lsn = self.get_readable_lsn().min(self.get_comparison_end_lsn());
         let [first_segment, end_segment] =
             [self.comparisons.matched_lsn, end_lsn].map(|lsn| segment_size.get_index(lsn));
         if first_segment >= end_segment || !may_compare(context) {

@@ -150,10 +150,8 @@ impl Replica {
     }
 
     fn get_retention_limit(&self, context: &Context, added_bytes: u64) -> u64 {
-        let used_bytes = context.disk_usage.used_bytes
-            + context.disk.get_unsynced_bytes()
-            + context.detachments.get_active_bytes()
-            + added_bytes;
+        let used_bytes =
+            context.disk_usage.used_bytes + context.disk.get_unsynced_bytes() + added_bytes;
         // Below its target, the replica may be what prevents the commit or upload that frees space.
         let missing_bytes = self.get_missing_tail_bytes();
         if !self.is_verified() || missing_bytes > 0 {

@@ -96,7 +96,6 @@ impl Replica {
             alarm: None,
             comparisons: SegmentComparisons::new(spec.segment_size, &log),
             withheld_range: metadata.withheld_range.map(Box::new),
-            detachment: None,
             log,
             page_durable_lsn: metadata.page_durable_lsn,
             witnessed: Witness {
@@ -174,7 +173,6 @@ impl Replica {
         (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
         context.exclusion.count_shared_timeline(&membership, 1);
         self.spec.membership = membership;
-        self.detachment = None;
         self.request_review();
         self.log.save_metadata(context);
         context.connect_members(&membership);

@@ -4,7 +4,6 @@
 mod catch_up;
 mod commit;
 mod comparison;
-mod detachment;
 mod disk_budget;
 mod empty_log;
 mod failed_openings;
@@ -32,9 +31,8 @@ use walbroker_core::rules::{Acceptor, Reconciliation, Takeover};
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{FormatLevel, Instant, Lsn, NodeId, Term};
 
+pub(super) use self::comparison::MAX_COMPARISON_COUNT;
 use self::comparison::SegmentComparisons;
-pub(super) use self::comparison::{ActiveComparison, MAX_COMPARISON_COUNT};
-pub(super) use self::detachment::{ActiveDetachment, MAX_DETACHMENT_BYTES, MAX_DETACHMENT_COUNT};
 use self::hibernation::Activity;
 pub(super) use self::reads::refuse_read;
 use self::replication::Gap;
@@ -100,7 +98,6 @@ pub(super) struct Replica {
     uploader: Uploader,
     comparisons: SegmentComparisons,
     withheld_range: Option<Box<Range<Lsn>>>,
-    detachment: Option<Box<detachment::Detachment>>,
 }
 
 impl Replica {
@@ -149,7 +146,7 @@ impl Replica {
             || self.gap.is_some()
             || self.has_incomplete_seal()
             || self.catch_up.is_some()
-            || self.has_unmatched_segment()
+            || self.has_due_comparison()
             || self.uploader.has_backlog();
         !has_task
             && !self.acceptor.has_uncommitted_tail()

@@ -85,11 +85,6 @@ impl Replica {
         }
         if term >= self.acceptor.promise.term {
             self.check_committed_bytes(&elected.history)?;
-            if !self.detach_for_adoption(context, &elected.history, None) {
-                let cause =
-                    "the replica is detaching or comparing segments that the term would truncate";
-                return Err(Refusal::Unavailable(cause.to_owned()));
-            }
         }
         self.update_acceptor(context, |acceptor| acceptor.accept_election(elected))?;
         // Either session may be one that the writer has abandoned. If the displaced one is in use,

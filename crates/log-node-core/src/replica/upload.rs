@@ -36,6 +36,8 @@ impl LogNode {
     /// holder, or has lost the lease or its replica. Each answer to a lease request repeats that.
     pub(crate) fn announce_segment(&mut self, timeline: TimelineId, segment: SegmentIndex) {
         let (replica, context) = (self.replicas.get_replica(timeline), &mut self.context);
+        // A replica that has moved away keeps its last lease and membership until it is discarded.
+        let replica = replica.filter(|replica| !replica.precedes_discard());
         if replica
             .is_some_and(|replica| replica.uploader.get_promise().holder == Some(context.node))
         {

@@ -1,6 +1,5 @@
 //! Uploading complete segments, and comparing stored ones with this node's bytes.
 
-use anyhow::Context;
 use bytes::Bytes;
 use tokio::sync::SemaphorePermit;
 use walbroker_core::SegmentIndex;
@@ -36,7 +35,7 @@ impl Storage {
     }
 
     pub(crate) async fn verify_segment(self, written: WrittenSegment) -> Completion {
-        let result = self.cross_check_segment(written).await;
+        let result = self.confirm_segment_upload(written).await;
         Completion::Upload {
             timeline: written.timeline,
             segment: written.segment,
@@ -99,7 +98,6 @@ impl Storage {
             if let Err(error) = stored_digest {
                 (self.verifier.confirm_segment(&object).await).map_err(|_| error)?;
             }
-            self.segment_reader.record_verified_segment(object).await;
             return Ok(UploadOutcome::Stored);
         }
         self.store_segment(written, data).await?;
@@ -108,44 +106,8 @@ impl Storage {
             key,
             "stored an uploaded segment that this node's store did not return"
         );
-        self.cross_check_segment(written).await?;
+        self.confirm_segment_upload(written).await?;
         Ok(UploadOutcome::Stored)
-    }
-
-    /// Decides between uncompared bytes and a missing or different object. Returns false if a member
-    /// has verified the digest of `own`, and true if one has verified `stored_digest` instead.
-    pub(super) async fn is_segment_superseded(
-        &self,
-        own: WrittenSegment,
-        stored_digest: Option<ObjectDigest>,
-    ) -> anyhow::Result<bool> {
-        let key = format_segment_key(own.timeline, own.segment);
-        let build_object = |digest| ObjectReference {
-            key: key.clone(),
-            digest,
-        };
-        if (self.verifier)
-            .is_verified_by_member(own.timeline, &build_object(own.digest))
-            .await
-        {
-            return Ok(false);
-        }
-        let stored = build_object(stored_digest.with_context(|| {
-            format!("object {key} is missing, and no member has verified this node's digest of it")
-        })?);
-        if !self
-            .verifier
-            .is_verified_by_member(own.timeline, &stored)
-            .await
-        {
-            return Err(StoreError::Mismatch { key }.into());
-        }
-        tracing::error!(
-            key,
-            "discarding bytes that differ from the verified segment"
-        );
-        self.segment_reader.record_verified_segment(stored).await;
-        Ok(true)
     }
 
     /// Returns `None` if the segment or its checksums are missing.
@@ -154,13 +116,14 @@ impl Storage {
         key: &str,
         byte_count: u64,
     ) -> Result<Option<ObjectDigest>, StoreError> {
-        match self.remote.read_digest(key, byte_count).await {
+        let read = self.remote.read_digest(key, byte_count);
+        match self.remote.run_confirmed(read).await {
             Err(StoreError::NotFound { .. } | StoreError::MissingChecksums { .. }) => Ok(None),
             result => result.map(Some),
         }
     }
 
-    pub(super) async fn reserve_comparison_bytes(
+    async fn reserve_comparison_bytes(
         &self,
         byte_count: u64,
     ) -> anyhow::Result<SemaphorePermit<'_>> {
@@ -186,13 +149,15 @@ impl Storage {
         ))
     }
 
-    async fn store_segment(&self, written: WrittenSegment, data: Bytes) -> anyhow::Result<()> {
+    pub(super) async fn store_segment(
+        &self,
+        written: WrittenSegment,
+        data: Bytes,
+    ) -> anyhow::Result<()> {
         // The reads can outlast the sweeps that follow a deletion.
-        anyhow::ensure!(
-            (self.catalog.get_catalog().get_timeline(written.timeline))
-                .is_some_and(|spec| spec.membership.contains(self.node)),
-            "the catalog does not assign the timeline to this node"
-        );
+        self.catalog
+            .get_catalog()
+            .require_timeline(written.timeline)?;
         let put = self
             .remote
             .upload_segment(written.timeline, written.segment, data);
@@ -200,14 +165,9 @@ impl Storage {
         Ok(outcome.and(counter_check)?)
     }
 
-    pub(super) async fn cross_check_segment(&self, written: WrittenSegment) -> anyhow::Result<()> {
-        let object = ObjectReference {
-            key: format_segment_key(written.timeline, written.segment),
-            digest: written.digest,
-        };
-        self.verifier.wait_for_verification(&object).await?;
-        self.segment_reader.record_verified_segment(object).await;
-        Ok(())
+    async fn confirm_segment_upload(&self, written: WrittenSegment) -> anyhow::Result<()> {
+        let key = format_segment_key(written.timeline, written.segment);
+        Ok(self.verifier.confirm_upload(&key).await?)
     }
 }
 

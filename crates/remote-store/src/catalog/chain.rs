@@ -206,9 +206,8 @@ impl RemoteStore {
         &self,
         read: BatchRead,
     ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
-        let (result, identity) = tokio::join!(self.read_chain(read), self.confirm_identity());
         // A copy that another fleet has adopted continues the chain with that fleet's changes.
-        result.and_then(|found| identity.map(|()| found))
+        self.run_confirmed(self.read_chain(read)).await
     }
 
     async fn read_chain(&self, read: BatchRead) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {

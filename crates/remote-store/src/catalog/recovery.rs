@@ -176,25 +176,4 @@ mod tests {
         assert_eq!(recovered.get_version(), snapshot.version);
         assert_eq!(recovered.get_recovery_version(), CatalogVersion(0));
     }
-
-    #[tokio::test]
-    async fn known_issue_recovery_by_the_previous_release_fails_on_the_snapshot_of_this_one() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
-        initialize_cluster(&store).await.unwrap();
-        let mut known = store.load_catalog(CatalogScope::All).await.unwrap();
-        let mut lost_batch = known.plan_batch([]).unwrap();
-        lost_batch.id = Some(1.into());
-        known.apply_batches(&[lost_batch]).unwrap();
-        let recovered = store.recover_catalog(&known).await.unwrap();
-        // Version 0.4.0 has nothing to add, and creates this object without the recovery version.
-        let mut snapshot = recovered.to_snapshot();
-        snapshot.recovery_version = None;
-        let key = format_snapshot_key(snapshot.version);
-        let result = store.create_object(&key, encode_batch(&snapshot)).await;
-        assert!(
-            matches!(result, Err(StoreError::Mismatch { .. })),
-            "known issue no longer shows: remove it from docs/known-issues.md and invert this test"
-        );
-    }
 }

@@ -1,5 +1,5 @@
-//! A sample of the segments that were cross-checked since the last write counter. A backup from that
-//! period has the counter, so only a missing segment reveals its restore.
+//! A sample of the segments that this node has uploaded since its last write counter. A rollback of the
+//! store to that period keeps the counter and the identity, so only a missing segment reveals it.
 
 use std::collections::BTreeMap;
 
@@ -32,7 +32,7 @@ impl RecentSegments {
         }
     }
 
-    /// Records that this process and another have found `key`, if it is a segment.
+    /// Records that this process has uploaded `key`, if it is a segment.
     pub(super) fn record_object(&self, key: &str) {
         if let Some(segment) = parse_segment_key(key) {
             let mut samples = self.samples.lock();

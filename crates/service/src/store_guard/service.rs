@@ -53,7 +53,6 @@ impl ObjectVerification for ObjectVerifier {
                 checksum: request.checksum,
             },
         };
-        let has_verified_digest = self.has_verified_digest(&object);
         let store = self.catalog.get_store().clone();
         let is_trusted = self.is_trusted() && !store.get_suspension().is_active();
         // The caller cancels after another verifier's answer, and a cancelled GET closes its connection.
@@ -65,13 +64,9 @@ impl ObjectVerification for ObjectVerifier {
         .await
         .map_err(|error| Status::unavailable(error.to_string()))?
         .map_err(|error| Status::unavailable(error.to_string()))?;
-        if has_object && !request.is_old_segment {
-            self.recent_segments.record_object(&request.key);
-        }
         Ok(Response::new(VerifyObjectResponse {
             has_object,
             is_trusted,
-            has_verified_digest,
             has_empty_disk: self.has_empty_disk.load(Relaxed),
         }))
     }

@@ -1,9 +1,10 @@
 //! Asks log nodes to find this process's objects in their own store.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use backon::{ConstantBuilder, Retryable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -22,8 +23,7 @@ use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::v1::object_verification_client::ObjectVerificationClient;
 use walbroker_proto::v1::{VerifyObjectRequest, VerifyObjectResponse};
 use walbroker_proto::{Identity, Transport};
-use walbroker_remote_store::keys::parse_segment_key;
-use walbroker_remote_store::{CatalogClient, DigestFile, ObjectReference, StoreError};
+use walbroker_remote_store::{CatalogClient, ObjectReference, StoreError};
 
 use super::recent_segments::RecentSegments;
 
@@ -35,6 +35,7 @@ pub(super) const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_VERIFIER_COUNT: u32 = 3;
 /// A round without an answer calls every log node, so the next one for a segment waits this long.
 const SILENCE_RETRY_DELAY: Duration = Duration::from_millis(500);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 const CALL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct RoundOutcome {
@@ -67,8 +68,6 @@ pub struct ObjectVerifier {
     pub(super) has_checked_history: AtomicBool,
     pub(super) recent_segments: RecentSegments,
     pub(super) verified_counter: Mutex<Option<u64>>,
-    /// Present once a log node has started.
-    digests: OnceLock<Arc<DigestFile>>,
     /// Orders the verifiers, so that processes spread over them.
     seed: u128,
     /// By node and address.
@@ -104,7 +103,6 @@ impl ObjectVerifier {
             has_checked_history: false.into(),
             recent_segments: RecentSegments::new(),
             verified_counter: Mutex::default(),
-            digests: OnceLock::new(),
             seed: rand::random(),
             clients: Mutex::default(),
             preferred_nodes: Mutex::default(),
@@ -115,21 +113,15 @@ impl ObjectVerifier {
         }
     }
 
-    /// Succeeds once other log nodes have found `object`. After an error the object does not count,
+    /// Succeeds once other log nodes have found the manifest or run `object`. After an error the object does not count,
     /// and the call may be repeated.
     pub async fn wait_for_verification(&self, object: &ObjectReference) -> Result<(), StoreError> {
         let mut failure_time = self.failure_time.subscribe();
         let rounds = async {
             loop {
                 _ = failure_time.wait_for(Option::is_none).await;
-                // The denial of a deleted timeline's segment would delay every other object.
-                if let Some((timeline, _)) = parse_segment_key(&object.key) {
-                    self.catalog.get_catalog().require_timeline(timeline)?;
-                }
                 if self.run_round(object, ROUND_TIMEOUT).await == VerificationResult::Verified {
-                    self.catalog.get_store().confirm_identity().await?;
-                    self.recent_segments.record_object(&object.key);
-                    return Ok(());
+                    return self.catalog.get_store().confirm_identity().await;
                 }
             }
         };
@@ -140,8 +132,22 @@ impl ObjectVerifier {
             })?
     }
 
+    /// Succeeds if the segment or tail object `key`, whose PUT has just succeeded, is in the cluster's
+    /// store and in no copy. After an error it does not count.
+    pub async fn confirm_upload(&self, key: &str) -> Result<(), StoreError> {
+        let store = self.catalog.get_store();
+        let confirm = || store.confirm_identity();
+        // These retries are cheaper than another upload.
+        confirm
+            .retry(ConstantBuilder::new().with_delay(CONFIRMATION_RETRY_DELAY))
+            .when(StoreError::is_transient)
+            .await?;
+        self.recent_segments.record_object(key);
+        Ok(())
+    }
+
     /// Fails if the store lacks this node's last write counter. A log node calls it during each PUT of
-    /// log bytes, because all its verifiers may have reached the same outdated copy. A failed or slow
+    /// log bytes, because an exact copy of the store has the same identity. A failed or slow
     /// read passes, so that only a contradiction stops an upload.
     pub async fn check_last_counter(&self) -> Result<(), StoreError> {
         let (store, counter) = (self.catalog.get_store(), *self.verified_counter.lock());
@@ -196,19 +202,8 @@ impl ObjectVerifier {
     /// Succeeds if other log nodes find the segment `object` in their stores. It needs no access to
     /// this process's store, and a denial affects no other object.
     pub async fn confirm_segment(&self, object: &ObjectReference) -> Result<(), StoreError> {
-        self.confirm_segment_suffix(object, 0).await
-    }
-
-    /// Like [`Self::confirm_segment`], for a digest of the checksum blocks from `first_block` on.
-    pub async fn confirm_segment_suffix(
-        &self,
-        object: &ObjectReference,
-        first_block: u32,
-    ) -> Result<(), StoreError> {
         if !self.is_backing_off() {
-            let round = self
-                .ask_verifiers(object, first_block, true, ROUND_TIMEOUT)
-                .await;
+            let round = self.ask_verifiers(object, true, ROUND_TIMEOUT).await;
             // After a move of the store beside a dead node, no process may be trusted.
             let is_unopposed = round.has_match && !round.has_miss;
             if round.result == VerificationResult::Verified
@@ -224,47 +219,6 @@ impl ObjectVerifier {
         Err(StoreError::Unverified {
             key: object.key.clone(),
         })
-    }
-
-    /// Supplies the segments that this log node has verified. Only the first call has an effect.
-    pub fn set_digest_file(&self, digests: Arc<DigestFile>) {
-        _ = self.digests.set(digests);
-    }
-
-    pub(super) fn has_verified_digest(&self, object: &ObjectReference) -> bool {
-        (self.digests.get()).is_some_and(|digests| digests.has_segment(object))
-    }
-
-    /// Returns whether this node or a member of `timeline` has verified the segment `object` before,
-    /// even if the store has lost it since.
-    pub async fn is_verified_by_member(
-        &self,
-        timeline: TimelineId,
-        object: &ObjectReference,
-    ) -> bool {
-        if self.has_verified_digest(object) {
-            return true;
-        }
-        let catalog = self.catalog.get_catalog();
-        let Some(spec) = catalog.get_timeline(timeline) else {
-            return false;
-        };
-        let peers = spec
-            .membership
-            .iter_peers(self.node)
-            .filter_map(|peer| catalog.get_node(peer));
-        let calls = FuturesUnordered::from_iter(
-            peers.map(|peer| self.call_verifier(peer, build_request(&catalog, object, true))),
-        );
-        let is_verified =
-            calls.any(|reply| std::future::ready(reply.is_some_and(|it| it.has_verified_digest)));
-        timeout(ROUND_TIMEOUT, is_verified)
-            .await
-            .unwrap_or_else(|_| {
-                // A connection may be half-open.
-                (self.clients.lock()).retain(|&(node, _), _| !spec.membership.contains(node));
-                false
-            })
     }
 
     /// Returns whether [`Self::confirm_segment`] fails at once, because no log node has just answered.
@@ -331,7 +285,7 @@ impl ObjectVerifier {
             has_match,
             is_complete,
             ..
-        } = self.ask_verifiers(object, 0, false, round_timeout).await;
+        } = self.ask_verifiers(object, false, round_timeout).await;
         let _guard = self.result_lock.lock();
         self.has_match.store(has_match, Relaxed);
         if !self.is_trusted() && (is_complete || result != VerificationResult::Unanswered) {
@@ -354,7 +308,6 @@ impl ObjectVerifier {
     async fn ask_verifiers(
         &self,
         object: &ObjectReference,
-        first_block: u32,
         is_old_segment: bool,
         round_timeout: Duration,
     ) -> RoundOutcome {
@@ -362,10 +315,7 @@ impl ObjectVerifier {
         let mut nodes = self.list_verifiers(&catalog);
         let hedge_delay =
             (self.hedging.lock().get_hedge_delay()).min(round_timeout / MIN_VERIFIER_COUNT);
-        let request = VerifyObjectRequest {
-            first_block,
-            ..build_request(&catalog, object, is_old_segment)
-        };
+        let request = build_request(&catalog, object, is_old_segment);
         let mut round = VerificationRound::new(self.is_trusted(), nodes.len());
         let is_awaited = |node: &NodeId| !self.hedging.lock().is_silent(start_time, node);
         let mut awaited_nodes = Vec::from_iter(nodes.iter().map(|spec| spec.id).filter(is_awaited));
@@ -610,15 +560,6 @@ mod tests {
         let mocks = (0..3).map(|_| build_mock(1_000_000, false, true));
         let (verifier, object, _directory) = start_fleet(true, mocks).await;
         assert!(!verifier.require_no_denial(&object).await.unwrap());
-    }
-
-    #[tokio::test]
-    async fn segment_of_a_deleted_timeline_starts_no_round() {
-        let mocks = (0..3).map(|_| build_mock(0, false, true));
-        let (verifier, mut object, _directory) = start_fleet(true, mocks).await;
-        object.key = walbroker_remote_store::keys::format_segment_key(1.into(), Default::default());
-        assert!(verifier.wait_for_verification(&object).await.is_err());
-        assert!(verifier.failure_time.borrow().is_none());
     }
 
     #[tokio::test]

@@ -2,8 +2,9 @@
 
 mod adoption;
 mod changed_copies;
+mod comparison;
 mod conflicting_changes;
-mod detachment;
+mod detached_files;
 mod fleet_starts;
 mod late_clone;
 mod mock_verifier;
@@ -12,7 +13,7 @@ mod random_recovery;
 mod recovery;
 mod restarts;
 mod shared_copy;
-mod uncompared_segments;
+mod unproven_segments;
 mod verification;
 
 use std::path::{Path, PathBuf};

@@ -105,7 +105,6 @@ impl LogNodeProcess {
         let (now, id) = (environment.now, environment.id.node);
         let disk = environment.world.get_disk_mut(id);
         disk.garbage_bytes = disk.garbage_bytes * 3 / 4;
-        environment.world.compare_detached_segments(id);
         self.peers.handle_tick(environment, |peer, event| {
             self.node.handle_link_event(now, peer, event)
         });

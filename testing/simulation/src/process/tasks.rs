@@ -63,21 +63,23 @@ fn build_request(
             may_delegate,
         } => {
             let timeline = plan.timeline;
-            let data =
-                (world.read_or_fetch_plan(node, &plan)).ok_or(Completion::CompareSegment {
-                    timeline,
-                    segment,
-                    outcome: UploadOutcome::Failed,
-                })?;
-            Ok(match may_delegate && !world.draw_store_success(node) {
-                true => StoreRequest::DelegateComparison(timeline, segment, data),
-                false => StoreRequest::CompareSegment(timeline, segment, data),
-            })
+            let failure = Completion::CompareSegment {
+                timeline,
+                segment,
+                outcome: UploadOutcome::Failed,
+            };
+            let Some(data) = world.read_or_fetch_plan(node, &plan) else {
+                return Err(failure);
+            };
+            let has_timed_out = world.is_store_timing_out(node);
+            if may_delegate && (has_timed_out || !world.draw_store_success(node)) {
+                Ok(StoreRequest::DelegateComparison(timeline, segment, data))
+            } else if has_timed_out {
+                Err(failure)
+            } else {
+                Ok(StoreRequest::CompareSegment(timeline, segment, data))
+            }
         }
-        Action::DetachSegments(segments) => Err(Completion::DetachSegments {
-            timeline: segments.timeline,
-            is_stored: world.detach_segments(node, &segments).is_some(),
-        }),
         Action::Offload { tail, plans } => {
             let (mut data, mut ranges, mut unreadable_indexes) =
                 (Vec::new(), Vec::new(), Vec::new());

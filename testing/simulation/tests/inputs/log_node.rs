@@ -244,10 +244,6 @@ impl Driver<'_> {
                     segment,
                     outcome: input.take_value(),
                 },
-                Action::DetachSegments(segments) => Completion::DetachSegments {
-                    timeline: segments.timeline,
-                    is_stored: input.take_value(),
-                },
                 Action::Offload { tail, .. } => Completion::Offload {
                     tail,
                     is_stored: input.take_value(),

@@ -63,10 +63,7 @@ fn replica_keeps_its_bytes_and_raises_the_alarm_if_the_uploaded_segment_differs(
         simulation.corrupt_segment(TIMELINE, SegmentIndex(0));
         simulation.start_node(ABSENT_NODE);
         simulation.run_seconds(20);
-        assert!(
-            simulation.get_disk_range(ABSENT_NODE, TIMELINE) == range
-                || simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0))
-        );
+        assert_eq!(simulation.get_disk_range(ABSENT_NODE, TIMELINE), range);
         assert_eq!(simulation.get_count("event.AlarmRaised"), 1);
         simulation.lose_segment(TIMELINE, SegmentIndex(0));
         simulation.check_recovery();
@@ -74,9 +71,13 @@ fn replica_keeps_its_bytes_and_raises_the_alarm_if_the_uploaded_segment_differs(
 }
 
 /// Starts `ABSENT_NODE` with an uncompared first segment, and with a store that fails.
-fn return_with_failing_store() -> (Simulation, Lsn) {
+fn return_with_failing_store(is_segment_lost: bool) -> (Simulation, Lsn) {
     let mut simulation = start_scenario(0);
     let end_lsn = trim_beside_absent_node(&mut simulation, 2);
+    if is_segment_lost {
+        simulation.stop_node(OPERATOR, Shutdown::Crash);
+        simulation.lose_segment(TIMELINE, SegmentIndex(0));
+    }
     simulation.add_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
     simulation.start_node(ABSENT_NODE);
     simulation.run_seconds(20);
@@ -84,8 +85,8 @@ fn return_with_failing_store() -> (Simulation, Lsn) {
 }
 
 #[test]
-fn replica_keeps_an_uncompared_segment_while_its_peers_commit_without_it() {
-    let (mut simulation, end_lsn) = return_with_failing_store();
+fn replica_without_the_store_keeps_a_segment_that_no_peer_finds() {
+    let (mut simulation, end_lsn) = return_with_failing_store(true);
     for _ in 0..5 {
         simulation.commit_bytes(10);
         simulation.run_seconds(1);
@@ -94,16 +95,15 @@ fn replica_keeps_an_uncompared_segment_while_its_peers_commit_without_it() {
         simulation.get_disk_range(ABSENT_NODE, TIMELINE).start,
         Lsn(0)
     );
-    simulation.lose_segment(TIMELINE, SegmentIndex(0));
     simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
     simulation.wait_for_upload(end_lsn);
     simulation.check_recovery();
 }
 
 #[test]
-fn replica_detaches_an_uncompared_segment_when_commits_need_it() {
+fn replica_without_the_store_catches_up_once_a_peer_finds_its_segment() {
     for is_peer_stopped in [true, false] {
-        let (mut simulation, end_lsn) = return_with_failing_store();
+        let (mut simulation, end_lsn) = return_with_failing_store(false);
         let (from, to) = (WRITER, MEMBERS[0]);
         if is_peer_stopped {
             simulation.stop_node(to, Shutdown::Crash);
@@ -115,28 +115,18 @@ fn replica_detaches_an_uncompared_segment_when_commits_need_it() {
             simulation.get_disk_range(ABSENT_NODE, TIMELINE).start,
             end_lsn
         );
-        restore_lost_segment(simulation, end_lsn);
+        simulation.check_recovery();
     }
 }
 
-/// Removes the first segment from the store, and expects it back once `ABSENT_NODE` has a store.
-fn restore_lost_segment(mut simulation: Simulation, end_lsn: Lsn) {
-    simulation.lose_segment(TIMELINE, SegmentIndex(0));
-    simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
-    simulation.wait_for_upload(end_lsn);
-    simulation.check_recovery();
-}
-
 #[test]
-fn catch_up_waits_for_a_slow_store_only_until_commits_need_the_replica() {
+fn replica_whose_store_times_out_catches_up_once_a_peer_finds_its_segment() {
     let mut simulation = start_scenario(0);
     trim_beside_absent_node(&mut simulation, 2);
     let latency = StoreFault::Latency(Duration::from_secs(60));
     simulation.add_fault(Fault::Store(ABSENT_NODE, latency));
     simulation.start_node(ABSENT_NODE);
     simulation.run_seconds(20);
-    let range = simulation.get_disk_range(ABSENT_NODE, TIMELINE);
-    assert_eq!(range.start, Lsn(0));
     simulation.stop_node(MEMBERS[0], Shutdown::Crash);
     simulation.commit_bytes(10);
 }
@@ -151,21 +141,6 @@ fn is_append_blocked(simulation: &mut Simulation, byte_count: u64) -> bool {
 }
 
 #[test]
-fn lagging_replica_detaches_a_mismatched_segment_and_joins_the_quorum() {
-    let mut simulation = start_scenario(0);
-    let end_lsn = trim_beside_absent_node(&mut simulation, 2);
-    simulation.stop_node(OPERATOR, Shutdown::Crash);
-    simulation.corrupt_segment(TIMELINE, SegmentIndex(0));
-    simulation.start_node(ABSENT_NODE);
-    simulation.run_seconds(20);
-    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
-    assert!(!is_append_blocked(&mut simulation, 10));
-    simulation.run_seconds(10);
-    assert!(simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0)));
-    restore_lost_segment(simulation, end_lsn);
-}
-
-#[test]
 fn replica_without_the_store_trims_what_a_peer_finds_and_stays_in_the_quorum() {
     let mut simulation = start_small_disks(16 * SEGMENT_BYTES);
     simulation.add_fault(Fault::Store(MEMBERS[2], StoreFault::Refusal));
@@ -174,37 +149,25 @@ fn replica_without_the_store_trims_what_a_peer_finds_and_stays_in_the_quorum() {
     simulation.check_recovery();
 }
 
-/// Makes commits need `ABSENT_NODE`, which has one uncompared segment, during a store outage.
-fn require_detachment(budget_bytes: u64) -> (Simulation, Lsn) {
-    let (mut simulation, end_lsn) = return_with_failing_store();
-    for node in LOG_NODES.into_iter().filter(|&node| node != ABSENT_NODE) {
-        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
-    }
-    simulation.set_node_disk_budget(ABSENT_NODE, budget_bytes);
-    simulation.run_seconds(2);
+#[test]
+fn known_issue_catch_up_past_an_uncompared_segment_needs_the_store() {
+    let mut simulation = start_scenario(0);
+    let end_lsn = trim_beside_absent_node(&mut simulation, 2);
+    let faults = LOG_NODES.map(|node| Fault::Store(node, StoreFault::Refusal));
+    faults.iter().for_each(|&fault| simulation.add_fault(fault));
+    simulation.start_node(ABSENT_NODE);
+    simulation.run_seconds(20);
     simulation.stop_node(MEMBERS[0], Shutdown::Crash);
-    (simulation, end_lsn)
-}
-
-#[test]
-fn catch_up_detaches_a_segment_into_the_last_sixteenth_of_the_budget() {
-    let (mut simulation, end_lsn) = require_detachment(2 * SEGMENT_BYTES + 64);
-    assert!(!is_append_blocked(&mut simulation, 10));
-    simulation.set_node_disk_budget(ABSENT_NODE, 64 * SEGMENT_BYTES);
-    restore_lost_segment(simulation, end_lsn);
-}
-
-#[test]
-fn known_issue_catch_up_without_the_store_needs_space_for_a_segment() {
-    let (mut simulation, end_lsn) = require_detachment(2 * SEGMENT_BYTES - 64);
     let shows = is_append_blocked(&mut simulation, 10);
-    simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+    faults
+        .iter()
+        .for_each(|&fault| simulation.remove_fault(fault));
     simulation.wait_until(60, |simulation| {
         simulation.get_committed_lsn(TIMELINE) > end_lsn
     });
     assert!(
         shows,
-        "known issue no longer shows: a replica catches up without the store or space for a copy; remove it from docs/known-issues.md and invert this test"
+        "known issue no longer shows: a replica catches up without the store; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -234,18 +197,20 @@ fn trim_after_a_crash(crash_delay: Duration, shutdown: Shutdown) -> Simulation {
 }
 
 #[test]
-fn segment_whose_confirmation_a_crash_has_lost_replaces_a_lost_object() {
-    for crash_delay in [0, 2].map(Duration::from_secs) {
-        for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
-            let mut simulation = trim_after_a_crash(crash_delay, shutdown);
-            simulation.start_node(ABSENT_NODE);
-            simulation.run_seconds(30);
-            assert!(
-                simulation.get_disk_range(ABSENT_NODE, TIMELINE) == (Lsn(0)..Lsn(SEGMENT_BYTES))
-                    || simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0))
-            );
-            restore_lost_segment(simulation, Lsn(2 * SEGMENT_BYTES));
-        }
+fn segment_whose_commit_precedes_a_crash_replaces_a_lost_object() {
+    for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
+        let mut simulation = trim_after_a_crash(Duration::from_secs(2), shutdown);
+        simulation.stop_node(OPERATOR, Shutdown::Crash);
+        simulation.lose_segment(TIMELINE, SegmentIndex(0));
+        simulation.start_node(ABSENT_NODE);
+        simulation.run_seconds(30);
+        assert_eq!(
+            simulation.get_disk_range(ABSENT_NODE, TIMELINE),
+            Lsn(0)..Lsn(SEGMENT_BYTES)
+        );
+        simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+        simulation.wait_for_upload(Lsn(2 * SEGMENT_BYTES));
+        simulation.check_recovery();
     }
 }
 
@@ -267,39 +232,7 @@ fn is_last_append_committed(simulation: &Simulation) -> bool {
 }
 
 #[test]
-fn unconfirmed_segment_is_detached_if_it_fits_and_otherwise_compared_within_the_log() {
-    for (budget_bytes, is_detached) in [(4 * SEGMENT_BYTES, true), (2 * SEGMENT_BYTES - 64, false)]
-    {
-        let mut simulation = trim_after_a_crash(Duration::ZERO, Shutdown::Crash);
-        require_unconfirmed_replica(&mut simulation, budget_bytes);
-        simulation.wait_until(10, is_last_append_committed);
-        assert_eq!(
-            simulation.has_detached_segment(ABSENT_NODE, TIMELINE, SegmentIndex(0)),
-            is_detached
-        );
-    }
-}
-
-#[test]
-fn full_disk_keeps_an_unconfirmed_segment_until_it_has_replaced_a_lost_object() {
-    for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
-        let mut simulation = trim_after_a_crash(Duration::ZERO, shutdown);
-        simulation.lose_segment(TIMELINE, SegmentIndex(0));
-        require_unconfirmed_replica(&mut simulation, 2 * SEGMENT_BYTES - 64);
-        simulation.run_seconds(30);
-        assert_eq!(
-            simulation.get_disk_range(ABSENT_NODE, TIMELINE),
-            Lsn(0)..Lsn(SEGMENT_BYTES)
-        );
-        simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
-        simulation.wait_until(10, is_last_append_committed);
-        assert!(simulation.has_stored_segment(TIMELINE, SegmentIndex(0)));
-        simulation.check_recovery();
-    }
-}
-
-#[test]
-fn known_issue_unconfirmed_segment_needs_space_or_the_store() {
+fn known_issue_unconfirmed_segment_needs_the_store() {
     let mut simulation = trim_after_a_crash(Duration::ZERO, Shutdown::Crash);
     for node in LOG_NODES.into_iter().filter(|&node| node != ABSENT_NODE) {
         simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
@@ -323,7 +256,7 @@ fn known_issue_unconfirmed_segment_needs_space_or_the_store() {
     simulation.wait_until(60, is_last_append_committed);
     assert!(
         shows,
-        "known issue no longer shows: a replica with an unconfirmed segment catches up without the store or space for a copy; remove it from docs/known-issues.md and invert this test"
+        "known issue no longer shows: a replica with an unconfirmed segment catches up without the store; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -377,7 +310,7 @@ fn known_issue_catch_up_over_offloaded_bytes_needs_the_store() {
 }
 
 #[test]
-fn known_issue_detached_segments_fill_the_disk_budget_during_a_store_outage() {
+fn known_issue_uncompared_segments_fill_the_disk_budget_during_a_store_outage() {
     let is_other_timeline_blocked = |is_partitioned: bool| {
         let mut simulation = start_small_disks(32 * SEGMENT_BYTES);
         let timelines = [(); 10].map(|()| simulation.create_timeline(MEMBERS, Lsn(0)));
@@ -423,10 +356,6 @@ fn known_issue_detached_segments_fill_the_disk_budget_during_a_store_outage() {
         };
         let commit_count = count_commits(&mut simulation, 10);
         let is_blocked = commit_count < 10;
-        if is_blocked {
-            assert!(simulation.get_committed_lsn(TIMELINE) > Lsn(0));
-            assert!(simulation.has_detached_segment(ABSENT_NODE, timelines[0], SegmentIndex(0)));
-        }
         refusals.iter().for_each(|&it| simulation.remove_fault(it));
         let append_count = commit_count + u64::from(is_blocked);
         simulation.wait_until(60, |it| {
@@ -441,6 +370,6 @@ fn known_issue_detached_segments_fill_the_disk_budget_during_a_store_outage() {
     assert!(!is_other_timeline_blocked(false));
     assert!(
         is_other_timeline_blocked(true),
-        "known issue no longer shows: detached segments block no commit of another timeline; remove it from docs/known-issues.md and invert this test"
+        "known issue no longer shows: uncompared segments block no commit of another timeline; remove it from docs/known-issues.md and invert this test"
     );
 }

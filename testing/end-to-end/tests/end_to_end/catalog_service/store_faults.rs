@@ -113,7 +113,7 @@ fn refuse_all_but_first_node(fixture: &Fixture) {
 }
 
 #[tokio::test]
-async fn known_issue_uploads_stay_unconfirmed_while_only_one_node_reaches_the_store() {
+async fn uploads_count_while_only_one_node_reaches_the_store() {
     let fixture = Fixture::start(|_| ()).await;
     let client = fixture.cluster.connect_client().await;
     let spec = create_timelines(&client, 1, 1 << 20).await[0];
@@ -128,18 +128,10 @@ async fn known_issue_uploads_stay_unconfirmed_while_only_one_node_reaches_the_st
         let state = get_state(NodeId(1)).await;
         state.is_ok_and(|state| state.progress.uploaded_lsn == end_lsn)
     };
-    // The promised upload time.
-    tokio::time::sleep(Duration::from_secs(30)).await;
-    let shows = !is_uploaded().await;
-    fixture.store.clear_faults();
     wait_until("the upload is confirmed", is_uploaded).await;
-    assert!(
-        shows,
-        "known issue no longer shows: one node with the store advances uploaded_lsn; remove it from docs/known-issues.md and invert this test"
-    );
 }
 
-/// That node cannot tell its store from a copy.
+/// That node cannot tell its store from an exact copy.
 #[tokio::test]
 async fn known_issue_catalog_changes_fail_while_only_one_node_reaches_the_store() {
     let fixture = Fixture::start(|_| ()).await;

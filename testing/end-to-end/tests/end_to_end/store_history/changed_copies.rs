@@ -54,13 +54,17 @@ impl ChangedCopy {
         .await;
     }
 
-    /// Starts the first log node alone on the original store, so that no peer can supply the log again.
+    /// Starts the first log node on the original store, where no peer can supply the log again.
+    /// It may have been excluded meanwhile, so it gets one peer with an empty disk.
     async fn expect_intact_disk(mut self) {
         for name in LOG_NODES {
             _ = self.cluster.get_node_mut(name).kill_process();
         }
         set_store(&mut self.cluster, &LOG_NODES, &self.store);
-        self.cluster.start_node(LOG_NODES[0]).await.unwrap();
+        std::fs::remove_dir_all(&self.cluster.get_node(LOG_NODES[1]).data_directory).unwrap();
+        for &name in &LOG_NODES[..2] {
+            self.cluster.get_node_mut(name).start_process().unwrap();
+        }
         self.wait_for_log().await;
     }
 }

@@ -21,7 +21,6 @@ impl ObjectVerification for MockVerifier {
         Ok(Response::new(VerifyObjectResponse {
             has_empty_disk: false,
             has_object: true,
-            has_verified_digest: false,
             is_trusted: true,
         }))
     }

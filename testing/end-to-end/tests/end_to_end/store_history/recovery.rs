@@ -238,6 +238,31 @@ async fn listed_segment_that_cannot_be_read_is_reported_as_missing() {
 }
 
 #[tokio::test]
+async fn trimmed_segment_without_its_checksum_file_is_listed_with_its_remedy() {
+    let (mut cluster, client, store) = start_log_nodes(&[]).await;
+    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    log.extend_to(&client, 2).await;
+    log.wait_for_segments(&client, true).await;
+    cluster.stop_nodes().await.unwrap();
+    let segment = store.join(format_segment_key(log.timeline, SegmentIndex(1)));
+    std::fs::remove_file(segment.with_extension("checksums-v1")).unwrap();
+    for report in recover_twice(&cluster, &LOG_NODES).await {
+        let expected = SEGMENT_BYTES..2 * SEGMENT_BYTES;
+        assert_eq!(
+            parse_missing_ranges(&report, log.timeline),
+            [expected],
+            "{report}"
+        );
+        assert!(report.contains("--add-checksums") && report.contains("no committed byte"));
+    }
+    cluster.start_nodes().await.unwrap();
+    cluster
+        .run_command(&["store", "verify", "--add-checksums"])
+        .await;
+    log.verify_content(&client, 0).await;
+}
+
+#[tokio::test]
 async fn restore_that_keeps_every_write_counter_suspends_a_node_and_prevents_its_start() {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;
     let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
@@ -282,9 +307,9 @@ async fn gap_that_a_recovery_finds_is_a_finding_until_its_timeline_is_deleted() 
     wait_for_status_text(&cluster, "segment is missing", false).await;
 }
 
-/// The store then equals a backup from just before the upload.
+/// The store then equals one that was rolled back to just before the upload.
 #[tokio::test]
-async fn known_issue_loss_of_the_newest_segment_counts_as_a_restore() {
+async fn loss_of_the_newest_segment_counts_as_a_restore() {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;
     let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     // A periodic check can clear a node's expected segment just before the node is killed.
@@ -305,13 +330,8 @@ async fn known_issue_loss_of_the_newest_segment_counts_as_a_restore() {
                     command.kill_on_drop(true).output(),
                 )
                 .await;
-                let shows = output.is_ok_and(|it| {
-                    String::from_utf8_lossy(&it.unwrap().stderr).contains(RESTORED_STORE_MESSAGE)
-                });
-                assert!(
-                    shows,
-                    "known issue no longer shows: a node starts after the loss of its newest segment; remove it from docs/known-issues.md and invert this test"
-                );
+                let errors = String::from_utf8(output.unwrap().unwrap().stderr).unwrap();
+                assert!(errors.contains(RESTORED_STORE_MESSAGE), "{errors}");
                 return;
             }
             cluster.start_node(name).await.unwrap();

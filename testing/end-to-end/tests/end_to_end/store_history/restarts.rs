@@ -27,6 +27,17 @@ async fn warm_restart_serves_while_the_directory_of_its_store_is_absent() {
     log.verify_content(&client, 0).await;
 }
 
+/// Version 0.3.0 refuses a data directory only by the format version of this file.
+#[tokio::test]
+async fn log_node_without_a_verifier_records_the_format_version_before_it_serves() {
+    let mut cluster = TestCluster::create(|_| {}).await;
+    cluster.start_node(LOG_NODES[0]).await.unwrap();
+    let node = cluster.get_node_mut(LOG_NODES[0]);
+    node.kill_process().unwrap();
+    let content = std::fs::read(node.data_directory.join("store-history")).unwrap();
+    assert!(content.starts_with(b"WBSH\x02\0\0\0"));
+}
+
 #[tokio::test]
 async fn node_that_could_not_write_its_final_counter_refuses_a_copy_without_its_last_segment() {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;

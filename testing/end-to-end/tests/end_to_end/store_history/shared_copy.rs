@@ -96,6 +96,12 @@ impl Fixture {
             .unwrap();
     }
 
+    async fn redirect_to_staging_copy(&self) {
+        adoption::adopt_for_staging(&self.copy).await;
+        self.diverge_copy().await;
+        link_prefixes(&get_links_path(&self.cluster, self.nodes[0]), &self.copy);
+    }
+
     async fn is_copy_served(&self) -> bool {
         tokio::time::sleep(2 * walbroker_core::timeouts::CACHE_DURATION).await;
         let read =
@@ -214,86 +220,15 @@ async fn suspended_node_serves_no_segment_of_the_copy() {
 
 #[tokio::test]
 async fn node_serves_no_segment_of_a_diverged_copy_before_it_is_suspended() {
-    let fixture = Fixture::start().await;
-    fixture.diverge_copy().await;
-    fixture.redirect_segments(1);
+    let fixture = Fixture::start_with_copy(false).await;
+    fixture.redirect_to_staging_copy().await;
     assert!(!fixture.is_copy_served().await);
     fixture.log.verify_content(&fixture.client, 0).await;
 }
 
 #[tokio::test]
-async fn known_issue_node_without_peers_refuses_a_segment_whose_digest_it_lacks() {
-    let mut fixture = Fixture::start().await;
-    fixture.cluster.stop_nodes().await.unwrap();
-    let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
-    let name = NodeName::LogNode(node);
-    // Version 0.4.0 does not write this file.
-    let directory = &fixture.cluster.get_node(name).data_directory;
-    std::fs::remove_file(directory.join("segment-digests")).unwrap();
-    fixture.cluster.start_node(name).await.unwrap();
-    let reader = fixture.client.get_reader();
-    wait_until("the node asks for a confirmation", async || {
-        let error = reader.read_replica(node, timeline, Lsn(0), 100).await.err();
-        assert!(
-            error.is_some(),
-            "known issue no longer shows: a lone node serves an unverified segment; remove it from docs/known-issues.md and invert this test"
-        );
-        format!("{error:?}").contains("no other log node has found")
-    })
-    .await;
-    let peer = NodeName::LogNode(fixture.nodes[1]);
-    fixture.cluster.start_node(peer).await.unwrap();
-    wait_until("the node serves the confirmed segment", async || {
-        (reader.read_replica(node, timeline, Lsn(0), 100).await)
-            .is_ok_and(|reply| reply.data == fixture.log.content[..100])
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn node_learns_missing_digests_from_its_peers_and_then_serves_without_them() {
-    let mut fixture = Fixture::start().await;
-    let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
-    let name = NodeName::LogNode(node);
-    fixture.cluster.stop_node(name).await.unwrap();
-    let path = (fixture.cluster.get_node(name).data_directory).join("segment-digests");
-    std::fs::remove_file(&path).unwrap();
-    fixture.cluster.start_node(name).await.unwrap();
-    wait_until("the node records a digest", async || path.exists()).await;
-    for &peer in &fixture.nodes[1..] {
-        let peer = fixture.cluster.get_node_mut(NodeName::LogNode(peer));
-        peer.kill_process().unwrap();
-    }
-    let reader = fixture.client.get_reader();
-    wait_until("the node serves the segment", async || {
-        (reader.read_replica(node, timeline, Lsn(0), 100).await)
-            .is_ok_and(|reply| reply.data == fixture.log.content[..100])
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn node_learns_the_digests_that_precede_a_missing_segment() {
-    let mut fixture = Fixture::start().await;
-    fixture.log.extend_to(&fixture.client, 4).await;
-    fixture.log.wait_for_segments(&fixture.client, true).await;
-    fixture.cluster.stop_nodes().await.unwrap();
-    let [first_key, second_key] =
-        [0, 1].map(|index| format_segment_key(fixture.log.timeline, SegmentIndex(index)));
-    std::fs::remove_file(fixture.original.join(second_key)).unwrap();
-    let name = NodeName::LogNode(fixture.nodes[0]);
-    let directory = fixture.cluster.get_node(name).data_directory.clone();
-    std::fs::remove_file(directory.join("segment-digests")).unwrap();
-    fixture.cluster.start_nodes().await.unwrap();
-    wait_until("the node records the first digest", async || {
-        walbroker_remote_store::DigestFile::open(&directory).has_key(&first_key)
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn node_without_peers_serves_its_verified_segments_but_no_diverged_copy() {
-    let mut fixture = Fixture::start().await;
+async fn node_without_peers_serves_its_trimmed_segments_but_no_diverged_copy() {
+    let mut fixture = Fixture::start_with_copy(false).await;
     for node in fixture.nodes {
         let node = fixture.cluster.get_node_mut(NodeName::LogNode(node));
         node.kill_process().unwrap();
@@ -313,7 +248,11 @@ async fn node_without_peers_serves_its_verified_segments_but_no_diverged_copy() 
             .is_ok_and(|reply| reply.data == fixture.log.content[..100])
     })
     .await;
-    fixture.diverge_copy().await;
-    fixture.redirect_segments(1);
+    fixture.redirect_to_staging_copy().await;
     assert!(!fixture.is_copy_served().await);
+    // A node exits if it finds another store before a peer has confirmed its start.
+    let node = fixture.cluster.get_node_mut(NodeName::LogNode(node));
+    if let Err(exit) = node.kill_process() {
+        assert!(exit.to_string().contains("is read-only"), "{exit}");
+    }
 }

@@ -1,7 +1,6 @@
 //! The recovery of segments whose only holder has stopped before their commit.
 
 use walbroker_catalog::ConsumerSpec;
-use walbroker_remote_store::DigestFile;
 
 use super::recovery::{
     create_log, parse_missing_ranges, recover_twice, wait_for_commit, wait_for_progress,
@@ -83,15 +82,6 @@ impl Fixture {
         }
     }
 
-    /// Makes the peers forget the segments that they have verified.
-    fn remove_digests(&self) {
-        for &name in &LOG_NODES[1..] {
-            let directory = &self.cluster.get_node(name).data_directory;
-            std::fs::remove_file(directory.join("segment-digests")).unwrap();
-            DigestFile::open(directory);
-        }
-    }
-
     async fn accept_uncompared_segments(&self) {
         let mut command = self.cluster.get_node(HOLDER).build_command();
         command.args(["--recover-store", ACCEPT_FLAG]);
@@ -120,52 +110,31 @@ impl Fixture {
 }
 
 #[tokio::test]
-async fn recovery_uploads_segments_that_a_peer_proves_committed_with_or_without_a_digest() {
-    for has_digests in [true, false] {
-        let fixture = Fixture::create(0).await;
-        if !has_digests {
-            fixture.remove_digests();
-        }
-        recover_twice(&fixture.cluster, &LOG_NODES).await;
-        fixture.assert_segments_are_restored();
-    }
-}
-
-#[tokio::test]
-async fn recovery_uploads_segments_of_a_pruned_term_whose_digests_a_peer_has_verified() {
-    let fixture = Fixture::create(2).await;
-    let report = recover_twice(&fixture.cluster, &LOG_NODES).await.remove(0);
+async fn recovery_uploads_segments_that_a_peer_proves_committed() {
+    let fixture = Fixture::create(0).await;
+    recover_twice(&fixture.cluster, &LOG_NODES).await;
     fixture.assert_segments_are_restored();
-    assert!(report.contains("no committed byte"), "{report}");
 }
 
 /// A term between the pruned one and the peers' could have replaced those bytes.
 #[tokio::test]
-async fn recovery_never_uploads_segments_of_a_pruned_term_without_a_digest() {
+async fn segments_of_a_pruned_term_are_listed_as_unproven_until_they_are_accepted() {
     let fixture = Fixture::create(2).await;
-    fixture.remove_digests();
-    assert!(!fixture.expect_listed_segments().await.contains(ACCEPT_FLAG));
-    fixture.accept_uncompared_segments().await;
-    assert!(!fixture.segment_paths.iter().any(|path| path.exists()));
-}
-
-#[tokio::test]
-async fn known_issue_committed_segments_of_a_pruned_term_are_gone_without_a_digest() {
-    let fixture = Fixture::create(2).await;
-    fixture.remove_digests();
-    recover_twice(&fixture.cluster, &LOG_NODES).await;
+    let report = fixture.expect_listed_segments().await;
     assert!(
-        !fixture.segment_paths.iter().any(|path| path.exists()),
-        "known issue no longer shows: the recovery restores the segments; remove it from docs/known-issues.md and invert this test"
+        report.contains(ACCEPT_FLAG) && !report.contains("neither in the store"),
+        "{report}"
     );
+    fixture.accept_uncompared_segments().await;
+    fixture.assert_segments_are_restored();
 }
 
 #[tokio::test]
-async fn recovery_names_the_remedy_for_a_corrupt_list_of_digests() {
-    let fixture = Fixture::create(2).await;
+async fn recovery_names_the_remedy_for_a_corrupt_list_of_summaries() {
+    let fixture = Fixture::create(0).await;
     recover_store(&fixture.cluster, LOG_NODES[1]).await;
     let store = PathBuf::from(fixture.cluster.get_store_settings().store.unwrap());
-    let path = store.join("probes/recovery/3-digests");
+    let path = store.join("probes/recovery/3");
     std::fs::write(&path, "corrupt").unwrap();
     let mut command = fixture.cluster.get_node(HOLDER).build_command();
     command.arg("--recover-store");

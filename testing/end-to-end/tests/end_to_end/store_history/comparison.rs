@@ -1,4 +1,4 @@
-//! A log node gives up segments that it cannot compare with its store.
+//! A log node must give up a log whose segments it cannot compare with its store.
 
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
@@ -136,14 +136,30 @@ impl Fixture {
             .join(format_segment_key(self.log.timeline, SegmentIndex(0)))
     }
 
-    fn has_detached_files(&self) -> bool {
-        let directory = &self.cluster.get_node(LAGGING_NAME).data_directory;
-        std::fs::read_dir(directory.join("detached")).is_ok_and(|entries| entries.count() > 0)
+    /// Starts `LAGGING_NODE`, and expects it to keep the first segment.
+    async fn start_holder(&mut self) {
+        self.cluster.start_node(LAGGING_NAME).await.unwrap();
+        let log_path = &self.cluster.get_node(LAGGING_NAME).log_path;
+        let count_failures = || {
+            std::fs::read_to_string(log_path)
+                .unwrap()
+                .matches("segment comparison failed")
+                .count()
+        };
+        let first_count = count_failures();
+        wait_until("a comparison fails", async || {
+            count_failures() > first_count
+        })
+        .await;
+        self.wait_for_progress(LAGGING_NODE, |progress| {
+            assert_eq!(progress.start_lsn, Lsn(0));
+            true
+        })
+        .await;
     }
 
-    /// Starts `LAGGING_NODE`, and commits with it while one peer is down.
+    /// Commits with `LAGGING_NODE` while one peer is down.
     async fn commit_with_lagging_node(&mut self) {
-        self.cluster.start_node(LAGGING_NAME).await.unwrap();
         self.cluster.stop_node(LOG_NODES[1]).await.unwrap();
         let writer = self.client.open_writer(self.log.timeline).await.unwrap();
         writer.append(vec![7]).await.unwrap();
@@ -153,121 +169,61 @@ impl Fixture {
 
     async fn wait_for_restored_segment(&self) {
         link_prefix(&self.links, &self.store, "segments");
-        wait_until("the segment is stored, and its copy removed", async || {
-            self.get_first_segment_path().exists() && !self.has_detached_files()
-        })
+        wait_until(
+            "the segment is stored, and its holder has discarded it",
+            async || {
+                let reader = self.client.get_reader();
+                let state = reader
+                    .get_replica_state(LAGGING_NODE, self.log.timeline)
+                    .await;
+                self.get_first_segment_path().exists()
+                    && !state.is_ok_and(|state| state.progress.start_lsn == Lsn(0))
+            },
+        )
         .await;
         self.log.verify_content(&self.client, 0).await;
     }
 }
 
 #[tokio::test]
-async fn segment_that_catch_up_has_detached_survives_a_crash_and_replaces_a_lost_one() {
+async fn lagging_replica_keeps_its_segment_across_a_crash_and_replaces_a_lost_one() {
     let mut fixture = Fixture::start_with_lagging_node(3).await;
     fixture.remove_first_segment().await;
-    fixture.commit_with_lagging_node().await;
+    fixture.start_holder().await;
     fixture.kill_lagging_node();
-    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    fixture.start_holder().await;
     fixture.wait_for_restored_segment().await;
-}
-
-/// The peers commit, trim and lose the third segment, which `LAGGING_NODE` has only flushed.
-async fn lose_unconfirmed_segment() -> (Fixture, PathBuf) {
-    let mut fixture = Fixture::start(3).await;
-    fixture
-        .wait_for_progress(LAGGING_NODE, |it| it.uploaded_lsn.0 == 2 * SEGMENT_BYTES)
-        .await;
-    for &name in &LOG_NODES[1..] {
-        fixture.cluster.get_node_mut(name).kill_process().unwrap();
-    }
-    let data = Vec::from_iter((0..SEGMENT_BYTES).map(|_| rand::random::<u8>()));
-    fixture.log.content.extend(&data);
-    let Fixture {
-        cluster,
-        client,
-        log,
-        writer,
-        ..
-    } = &mut fixture;
-    let (result, ()) = tokio::join!(writer.append(data), async {
-        let is_flushed = |it: Progress| it.flush_lsn.0 > 3 * SEGMENT_BYTES;
-        super::recovery::wait_for_progress(client, log, &[LAGGING_NAME], is_flushed).await;
-        cluster.get_node_mut(LAGGING_NAME).kill_process().unwrap();
-        for &name in &LOG_NODES[1..] {
-            cluster.start_node(name).await.unwrap();
-        }
-    });
-    result.unwrap();
-    // The commits of another writer remove the first term from the peers' histories.
-    fixture.log.extend_to(&fixture.client, 5).await;
-    for node in [2, 3].map(NodeId) {
-        fixture
-            .wait_for_progress(node, |it| it.start_lsn.0 == 5 * SEGMENT_BYTES)
-            .await;
-    }
-    fixture.remove_first_segment().await;
-    let path = (fixture.store).join(format_segment_key(fixture.log.timeline, SegmentIndex(2)));
-    std::fs::remove_file(&path).unwrap();
-    link_prefix(&fixture.links, &fixture.store, "segments");
-    (fixture, path)
-}
-
-#[tokio::test]
-async fn unconfirmed_segment_replaces_a_lost_object_whose_digest_a_member_has() {
-    let (mut fixture, path) = lose_unconfirmed_segment().await;
     fixture.commit_with_lagging_node().await;
-    wait_until("the segment is stored", async || path.exists()).await;
-    fixture.wait_for_restored_segment().await;
 }
 
 #[tokio::test]
-async fn unconfirmed_segment_is_kept_but_not_uploaded_if_no_member_has_its_digest() {
-    let (mut fixture, path) = lose_unconfirmed_segment().await;
-    for &name in &LOG_NODES[1..] {
-        fixture.cluster.stop_node(name).await.unwrap();
-        let directory = &fixture.cluster.get_node(name).data_directory;
-        std::fs::remove_file(directory.join("segment-digests")).unwrap();
-        fixture.cluster.start_node(name).await.unwrap();
-    }
-    fixture.commit_with_lagging_node().await;
-    wait_until("the node refuses the upload", async || {
-        let log = std::fs::read_to_string(&fixture.cluster.get_node(LAGGING_NAME).log_path);
-        log.unwrap()
-            .contains("no member has verified this node's digest")
-    })
-    .await;
-    assert!(!path.exists() && fixture.has_detached_files());
-}
-
-#[tokio::test]
-async fn recovery_uploads_detached_segments() {
+async fn lagging_replica_without_the_store_catches_up_once_a_peer_finds_its_segments() {
     let mut fixture = Fixture::start_with_lagging_node(3).await;
+    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
     fixture.commit_with_lagging_node().await;
-    fixture.cluster.stop_nodes().await.unwrap();
-    std::fs::remove_file(fixture.get_first_segment_path()).unwrap();
-    link_prefix(&fixture.links, &fixture.store, "segments");
-    recover_store(&fixture.cluster, LAGGING_NAME).await;
-    let stored = std::fs::read(fixture.get_first_segment_path()).unwrap();
-    assert!(stored == fixture.log.content[..SEGMENT_BYTES as usize]);
+    fixture.log.verify_content(&fixture.client, 0).await;
 }
 
 #[tokio::test]
-async fn recovery_uploads_a_detached_segment_that_is_not_known_as_uploaded() {
-    let (mut fixture, path) = lose_unconfirmed_segment().await;
-    let link_path = fixture.links.join("segments");
-    std::fs::remove_file(&link_path).unwrap();
-    std::os::unix::fs::symlink("segments", link_path).unwrap();
-    fixture.commit_with_lagging_node().await;
-    fixture.cluster.stop_nodes().await.unwrap();
-    assert!(!path.exists() && fixture.has_detached_files());
-    link_prefix(&fixture.links, &fixture.store, "segments");
-    super::recovery::recover_twice(&fixture.cluster, &LOG_NODES).await;
-    let expected = fixture.log.content.chunks(SEGMENT_BYTES as usize).nth(2);
-    assert!(std::fs::read(path).unwrap() == expected.unwrap());
+async fn recovery_uploads_the_segments_of_a_lagging_or_moved_replica() {
+    for has_moved in [false, true] {
+        let mut fixture = if has_moved {
+            start_with_moved_replica().await
+        } else {
+            Fixture::start_with_lagging_node(3).await
+        };
+        fixture.remove_first_segment().await;
+        fixture.start_holder().await;
+        fixture.cluster.stop_nodes().await.unwrap();
+        link_prefix(&fixture.links, &fixture.store, "segments");
+        recover_store(&fixture.cluster, LAGGING_NAME).await;
+        let stored = std::fs::read(fixture.get_first_segment_path()).unwrap();
+        assert!(stored == fixture.log.content[..SEGMENT_BYTES as usize]);
+    }
 }
 
 #[tokio::test]
-async fn detached_segment_that_differs_keeps_the_alarm_until_the_object_is_removed() {
+async fn segment_that_differs_keeps_the_alarm_until_the_object_is_removed() {
     let mut fixture = Fixture::start_with_lagging_node(3).await;
     fixture.remove_first_segment().await;
     let store = RemoteStore::open(&StoreSettings::from_directory(&fixture.store)).unwrap();
@@ -277,21 +233,7 @@ async fn detached_segment_that_differs_keeps_the_alarm_until_the_object_is_remov
         .await
         .unwrap();
     link_prefix(&fixture.links, &fixture.store, "segments");
-    fixture.commit_with_lagging_node().await;
-    assert!(fixture.has_detached_files());
-    wait_until("the status names the detached segment", async || {
-        let command = fixture.cluster.build_command(&[
-            "timeline",
-            "status",
-            &fixture.log.timeline.to_string(),
-        ]);
-        let output = tokio::process::Command::from(command)
-            .output()
-            .await
-            .unwrap();
-        String::from_utf8_lossy(&output.stdout).contains("detached segment 0")
-    })
-    .await;
+    fixture.start_holder().await;
     wait_for_status_text(&fixture.cluster, "differs from the committed log", true).await;
     std::fs::remove_file(fixture.get_first_segment_path()).unwrap();
     fixture.wait_for_restored_segment().await;
@@ -334,11 +276,7 @@ async fn start_with_moved_replica() -> Fixture {
 async fn replica_that_has_moved_away_keeps_its_segments_until_it_can_compare_them() {
     let mut fixture = start_with_moved_replica().await;
     fixture.remove_first_segment().await;
-    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
-    wait_until("the segments are detached", async || {
-        fixture.has_detached_files()
-    })
-    .await;
+    fixture.start_holder().await;
     fixture.wait_for_restored_segment().await;
 }
 
@@ -378,14 +316,10 @@ async fn removal_waits_until_the_store_has_the_segments_of_the_leaving_node() {
     let backup_path = fixture.cluster.get_directory().join("segment");
     std::fs::copy(&path, &backup_path).unwrap();
     fixture.remove_first_segment().await;
-    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
+    fixture.start_holder().await;
     let build_removal = |timeout| {
         (fixture.cluster).build_command(&["node", "remove", "1", "--stall-timeout", timeout])
     };
-    wait_until("the segments are detached", async || {
-        fixture.has_detached_files()
-    })
-    .await;
     crate::support::expect_failure(build_removal("5s"), "the only copy of segments").await;
     // The node's own store still fails, so its peers look for the segment.
     std::fs::rename(backup_path, path).unwrap();
@@ -393,15 +327,11 @@ async fn removal_waits_until_the_store_has_the_segments_of_the_leaving_node() {
     fixture.log.verify_content(&fixture.client, 0).await;
 }
 
-/// Leaves the only copy of the first segment on the running `LAGGING_NODE`, which has no replica.
+/// Leaves the only copy of the first segment on the running `LAGGING_NODE`, whose replica has moved away.
 async fn start_with_only_copy() -> Fixture {
     let mut fixture = start_with_moved_replica().await;
     fixture.remove_first_segment().await;
-    fixture.cluster.start_node(LAGGING_NAME).await.unwrap();
-    wait_until("the segments are detached", async || {
-        fixture.has_detached_files()
-    })
-    .await;
+    fixture.start_holder().await;
     fixture
 }
 
@@ -518,8 +448,6 @@ async fn declared_loss_removes_a_dead_node_beside_a_missing_segment() {
 #[tokio::test]
 async fn start_makes_a_used_data_directory_private() {
     let mut fixture = Fixture::start_with_lagging_node(3).await;
-    fixture.commit_with_lagging_node().await;
-    fixture.kill_lagging_node();
     let directory = fixture
         .cluster
         .get_node(LAGGING_NAME)
