@@ -29,11 +29,12 @@ the server loads no code of ours.
 
 A terminated backend, or a restart, makes a local commit visible before walbroker has it. Its client gets no result. Deferring SIGTERM too would
 leave no way to free connections in an outage, and would not cover a crash. Making every later read wait would stop all reads of a restarted
-primary, including those of `init`.
+primary, including those of `init`. The two runs: `ingest` is down and the primary crashes after a local commit, which in one run a quorum had received, and
+in the other not. The restarted primary has the same disk and no connection in both, and must answer reads in the first.
 
 ## Standbys that stream
 
-`restore-wal` refuses `primary_conninfo`, which it reads with `postgres -C`: about 15 ms of processor time. A reload between its last call and the
+`restore-wal` refuses `primary_conninfo`, which it reads with `postgres -C`. Starting that program takes about 15 ms of processor time. A reload between its last call and the
 end of the log would still start a stream, so the module also fixes an empty `primary_conninfo`. With the module, one check for each start is
 therefore enough. Without it, each poll checks.
 
