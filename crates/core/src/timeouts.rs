@@ -75,7 +75,7 @@ pub const EXCLUSION_STAGGER: Duration = millis(500);
 /// How often a log node reviews the silence of all its peers.
 pub const EXCLUSION_REVIEW_INTERVAL: Duration = millis(250);
 /// A log node starts all its takeovers within this time after it learns of an exclusion.
-pub const MAX_TAKEOVER_DELAY: Duration = millis(2000);
+pub const MAX_STATE_TRANSFER_DELAY: Duration = millis(2000);
 /// How long a removal must be blocked before the node's disk is declared lost.
 pub const LOST_DISK_DELAY: Duration = millis(10_000);
 
@@ -129,7 +129,7 @@ assert_relations! {
     ADOPTION_TIMEOUT <= RECOVERY_ELECTION_TIMEOUT: "a replica's election outlasts its adoption";
     PEER_SILENCE_TIMEOUT + PEER_STATUS_INTERVAL <= EXCLUSION_TIMEOUT:
         "every peer reports a silence before the exclusion";
-    EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * 3 + MAX_TAKEOVER_DELAY * 2 <= TAKEOVER_PROMISE:
+    EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * 3 + MAX_STATE_TRANSFER_DELAY * 2 <= TAKEOVER_PROMISE:
         "the last takeover has as long to complete as it has waited";
     EXCLUSION_REVIEW_INTERVAL * 2 <= EXCLUSION_STAGGER: "two reporters propose in separate reviews";
     EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * 3 + RECOVERY_ELECTION_TIMEOUT <= LOST_DISK_DELAY:

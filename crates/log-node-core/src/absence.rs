@@ -1,7 +1,7 @@
 //! Decides when a node proposes to exclude a peer, and when it ends its own exclusion.
 //!
 //! Either is safe at any time. A wrong exclusion makes a working node reopen its sessions, and a
-//! premature return voids the takeovers that let its peers reboot.
+//! premature return voids the state transfers that let its peers reboot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -76,7 +76,8 @@ impl PeerView<'_> {
         let has_failed = |peer: &Peer<'_>| {
             peer.generation.is_excluded() || self.table.is_suspicion_confirmed(self.now, peer.node)
         };
-        (self.iter_current_peers()).all(|peer| self.is_connected(peer))
+        self.iter_current_peers()
+            .all(|peer| self.is_connected(peer))
             || connection_time.is_some_and(|time| {
                 self.now - time >= PARTIAL_RETURN_DELAY || self.iter_current_peers().any(has_failed)
             })
@@ -113,7 +114,9 @@ impl ExclusionPolicy {
     /// Returns whether the excluded node returns now. In the smaller part of a partition it would be
     /// excluded again, so it waits twice as long each time.
     pub(super) fn try_return(&mut self, view: &PeerView<'_>) -> bool {
-        let is_connected = (view.iter_current_peers()).any(|peer| view.is_connected(peer));
+        let is_connected = view
+            .iter_current_peers()
+            .any(|peer| view.is_connected(peer));
         self.connection_time = is_connected.then(|| self.connection_time.unwrap_or(view.now));
         if !view.is_serving(self.connection_time) {
             return false;
@@ -195,9 +198,10 @@ mod tests {
         let list_proposals = |reporter_count, report| {
             list_seconds(reporter_count, report, |policy, view, generation| {
                 let is_proposed = !policy.find_absent_peers(view).is_empty();
-                *generation = match is_proposed {
-                    true => generation.to_excluded().to_admitted(),
-                    false => generation.next(),
+                *generation = if is_proposed {
+                    generation.to_excluded().to_admitted()
+                } else {
+                    generation.next()
                 };
                 is_proposed
             })

@@ -39,9 +39,10 @@ impl OutdatedTimelines {
     /// Returns why a replica that the change adds is unverified: the disk may have been judged by a
     /// restored catalog, and an earlier disk may then have held that replica.
     fn find_unverified_cause(&self) -> Option<UnverifiedCause> {
-        self.has_recovery.then_some(match self.is_store_recovered {
-            true => UnverifiedCause::Rebooted,
-            false => UnverifiedCause::DiskUnverified,
+        self.has_recovery.then_some(if self.is_store_recovered {
+            UnverifiedCause::Rebooted
+        } else {
+            UnverifiedCause::DiskUnverified
         })
     }
 }
@@ -73,9 +74,10 @@ impl LogNode {
             // A starting node must have every replica before it marks them unverified. After a
             // recovery, the write that stores `catalog_version` must mark those that it adds.
             let is_atomic = previous.is_none() || self.outdated.has_recovery;
-            self.apply_outdated_timelines(match is_atomic {
-                true => usize::MAX,
-                false => MAX_CHANGES_PER_TICK,
+            self.apply_outdated_timelines(if is_atomic {
+                usize::MAX
+            } else {
+                MAX_CHANGES_PER_TICK
             });
         }
         self.former_owners
@@ -218,10 +220,13 @@ impl LogNode {
     /// Stores the exclusions in one batch with the replicas that may predate them.
     fn store_applied_exclusions(&mut self) {
         let context = &mut self.context;
-        let unstored = (self.replicas.iter_replicas())
+        let unstored = self
+            .replicas
+            .iter_replicas()
             .filter(|replica| replica.is_unstored_during_exclusion(context));
         for timeline in Vec::from_iter(unstored.map(|replica| replica.spec.id)) {
-            (self.replicas).update_replica(timeline, |replica| replica.store_replica(context));
+            self.replicas
+                .update_replica(timeline, |replica| replica.store_replica(context));
         }
         context.save_metadata();
     }
@@ -246,7 +251,9 @@ impl LogNode {
         let spec = catalog
             .get_timeline(timeline)
             .filter(|spec| spec.membership.contains(context.node));
-        (context.observations).track_timeline(context.now, timeline, spec);
+        context
+            .observations
+            .track_timeline(context.now, timeline, spec);
         if let (Some(spec), Some(replica)) = (spec, self.replicas.get_replica(timeline))
             && replica.spec.consumer != spec.consumer
         {

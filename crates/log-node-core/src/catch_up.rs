@@ -171,12 +171,17 @@ impl CatchUp {
         if self.is_deferred() {
             context.fetches.start_deferred(self.timeline);
         } else {
-            (context.fetches).start_urgent(donor, self.timeline, fetch.max_bytes.into());
+            context
+                .fetches
+                .start_urgent(donor, self.timeline, fetch.max_bytes.into());
         }
         let deadline = context.now + FETCH_TIMEOUT;
         self.step = Step::Fetching { donor, deadline };
         let body = RequestBody::Fetch(Box::new(fetch));
-        (context.writer.links_mut()).send_request(donor, self.timeline, body);
+        context
+            .writer
+            .links_mut()
+            .send_request(donor, self.timeline, body);
     }
 
     pub(super) fn record_donor_end(&mut self, end_lsn: Lsn) {
@@ -253,7 +258,9 @@ impl CatchUp {
     }
 
     pub(super) fn record_peer_grant(&mut self, now: Instant, remaining_millis: Option<u32>) {
-        self.peer_grant_expiry = (self.peer_grant_expiry.zip(remaining_millis))
+        self.peer_grant_expiry = self
+            .peer_grant_expiry
+            .zip(remaining_millis)
             .map(|(known, millis)| known.max(now + Duration::from_millis(millis.into())));
     }
 
@@ -273,7 +280,9 @@ impl CatchUp {
 
     /// Abandons an election that has not completed in time, so that another can start.
     pub(super) fn expire_tail_recovery(&mut self, context: &mut Context) {
-        let expired = (self.recovery_deadline).take_if(|deadline| context.now >= *deadline);
+        let expired = self
+            .recovery_deadline
+            .take_if(|deadline| context.now >= *deadline);
         if expired.is_some() {
             context.writer.close_timeline(self.timeline);
         }

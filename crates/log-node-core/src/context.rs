@@ -211,7 +211,10 @@ impl Context {
         (session, timeline): (SessionId, TimelineId),
         flushed: Flushed,
     ) {
-        let Some(outputs) = (self.disk).find_waiting_outputs(batch.max(self.metadata_batch)) else {
+        let Some(outputs) = self
+            .disk
+            .find_waiting_outputs(batch.max(self.metadata_batch))
+        else {
             return self.send_reply(session, timeline, ReplyBody::Flushed(flushed));
         };
         if let Some(Output::Reply(earlier_session, earlier_timeline, ReplyBody::Flushed(earlier))) =
@@ -262,7 +265,9 @@ impl Context {
 
     pub(super) fn request_peer_states(&mut self, spec: &TimelineSpec) {
         for peer in spec.membership.iter_peers(self.node) {
-            (self.writer.links_mut()).send_request(peer, spec.id, RequestBody::GetState);
+            self.writer
+                .links_mut()
+                .send_request(peer, spec.id, RequestBody::GetState);
         }
     }
 

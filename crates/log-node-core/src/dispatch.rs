@@ -157,7 +157,9 @@ impl LogNode {
         }
         let counts =
             matches!(role, SessionRole::Client { .. }).then(|| RequestCounts::new(&requests));
-        let indexes = (self.replicas).find_indexes(requests.iter().map(|request| request.timeline));
+        let indexes = self
+            .replicas
+            .find_indexes(requests.iter().map(|request| request.timeline));
         for (position, Request { timeline, body }) in requests.into_iter().enumerate() {
             self.replicas.prefetch_ahead(&indexes, position);
             if self.handle_session_request(session, role, &body) {
@@ -186,7 +188,7 @@ impl LogNode {
                     let spec = self
                         .applied_catalog
                         .as_ref()
-                        .and_then(|it| it.get_node(node));
+                        .and_then(|catalog| catalog.get_node(node));
                     spec.is_some_and(|spec| spec.role == NodeRole::PageServer)
                 };
                 let is_permitted_consumer = |node| {
@@ -210,9 +212,11 @@ impl LogNode {
                 }
                 // Clients match these by their order, so a refusal must not overtake a state.
                 let replica = self.replicas.get_replica(timeline);
-                let batch = (replica
-                    .filter(|it| tag == RequestTag::GetState && is_visible(&it.spec, role)))
-                .map_or_else(BatchNumber::default, Replica::get_last_batch);
+                let batch = replica
+                    .filter(|replica| {
+                        tag == RequestTag::GetState && is_visible(&replica.spec, role)
+                    })
+                    .map_or_else(BatchNumber::default, Replica::get_last_batch);
                 refuse_request(context, batch, session, timeline, Refused { tag, refusal });
             }
         }
@@ -285,7 +289,10 @@ impl LogNode {
             if self.has_visible_replica(role, request.timeline) {
                 self.handle_requests(now, session, vec![request]);
             } else if now - arrival_time < EARLY_REQUEST_TIMEOUT {
-                (self.context.sessions.early_requests).push((arrival_time, session, request));
+                self.context
+                    .sessions
+                    .early_requests
+                    .push((arrival_time, session, request));
             } else {
                 let (tag, refusal) = (request.body.get_tag(), Refusal::UnknownTimeline);
                 refuse_request(
@@ -306,7 +313,9 @@ impl LogNode {
         if !matches!(event, LinkEvent::Responses(_)) {
             self.context.peers.set_connected(peer, is_opened);
             self.restart_group_comparisons(peer);
-            let timelines: Vec<_> = (self.replicas.iter_unsettled())
+            let timelines: Vec<_> = self
+                .replicas
+                .iter_nonquiescent()
                 .filter(|replica| replica.is_catching_up_with(peer))
                 .map(|replica| replica.spec.id)
                 .collect();
@@ -375,7 +384,9 @@ impl LogNode {
 
     /// Returns false if a report must wait for a newer catalog.
     pub(super) fn route_reports(&mut self, reports: &[Report]) -> bool {
-        let indexes = (self.replicas).find_indexes(reports.iter().map(|report| report.timeline));
+        let indexes = self
+            .replicas
+            .find_indexes(reports.iter().map(|report| report.timeline));
         let (context, mut is_complete) = (&mut self.context, true);
         for (position, report) in reports.iter().enumerate() {
             self.replicas.prefetch_ahead(&indexes, position);
@@ -506,12 +517,12 @@ fn dispatch_request(
         (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
             replica.learn_uploaded(context, lsn)
         }
-        (RequestBody::ResetWitness(end_lsn), SessionRole::Client { tenant: None }) => {
-            replica.reset_witness(context, end_lsn);
+        (RequestBody::ResetObservedCommit(end_lsn), SessionRole::Client { tenant: None }) => {
+            replica.reset_observed_commit(context, end_lsn);
             replica.send_state(context, session, ReplyBody::State)
         }
         (RequestBody::AcceptDamage, SessionRole::Client { tenant: None }) => {
-            replica.accept_damage(context);
+            replica.treat_damaged_disk_as_rebooted(context);
             replica.send_state(context, session, ReplyBody::State)
         }
         (RequestBody::ReportLoss(lsn), SessionRole::Peer { .. }) => {

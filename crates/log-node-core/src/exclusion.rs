@@ -54,9 +54,9 @@ pub(super) struct ExclusionState {
     last_exclusions: BTreeMap<NodeId, (Generation, Instant)>,
     /// The batch that stores the newest generations.
     generation_batch: BatchNumber,
-    /// Whether the replicas have yet to look for a due takeover.
+    /// Whether the replicas have yet to look for a due state transfer.
     has_new_generations: bool,
-    next_review_time: Instant,
+    next_evaluation_time: Instant,
     next_status_time: Instant,
     /// The numbers of suspect and of dead peers in the last status.
     reported_failure_counts: [usize; 2],
@@ -72,14 +72,17 @@ impl ExclusionState {
 
     /// Returns the excluded nodes of the last catalog whose timelines the replicas reflect.
     pub(super) fn list_applied_exclusions(&self) -> Vec<(NodeId, Generation)> {
-        (self.entries.iter())
+        self.entries
+            .iter()
             .map(|(&node, entry)| (node, entry.generation))
             .filter(|(_, generation)| generation.is_excluded())
             .collect()
     }
 
     pub(super) fn is_excluded_in_catalog(&self, node: NodeId) -> bool {
-        (self.entries.get(&node)).is_some_and(|entry| entry.generation.is_excluded())
+        self.entries
+            .get(&node)
+            .is_some_and(|entry| entry.generation.is_excluded())
     }
 
     /// Adds `delta` to the number of timelines that this node shares with each node of `membership`.
@@ -90,14 +93,16 @@ impl ExclusionState {
         }
     }
 
-    /// Extends a completed `takeover` over the excluded node's restarts, which leave it valid.
-    pub(super) fn extend_takeover(&self, takeover: Exclusion) -> Exclusion {
-        let last = self.last_exclusions.get(&takeover.node);
-        takeover.extend_to(last.map_or(Generation::default(), |entry| entry.0))
+    /// Extends a completed `state_transfer` over the excluded node's restarts, which leave it valid.
+    pub(super) fn extend_state_transfer(&self, state_transfer: Exclusion) -> Exclusion {
+        let last = self.last_exclusions.get(&state_transfer.node);
+        state_transfer.extend_to(last.map_or(Generation::default(), |entry| entry.0))
     }
 
     pub(super) fn get_exclusion_time(&self, node: NodeId) -> Instant {
-        (self.last_exclusions.get(&node)).map_or(Instant::ZERO, |entry| entry.1)
+        self.last_exclusions
+            .get(&node)
+            .map_or(Instant::ZERO, |entry| entry.1)
     }
 
     pub(super) fn finish_commit(&mut self, now: Instant) {
@@ -106,7 +111,7 @@ impl ExclusionState {
 
     /// Makes the next tick send the peers a status.
     pub(super) fn expire_status(&mut self) {
-        (self.next_review_time, self.next_status_time) = (Instant::ZERO, Instant::ZERO);
+        (self.next_evaluation_time, self.next_status_time) = (Instant::ZERO, Instant::ZERO);
     }
 
     /// Returns whether a generation has changed since the last call.
@@ -118,7 +123,8 @@ impl ExclusionState {
     /// matters: that catalog may also hold a start of the excluded node, with a new disk generation.
     pub(super) fn is_in_applied_catalog(&self, exclusion: Exclusion) -> bool {
         let epoch = exclusion.generation.get_exclusion_epoch();
-        (self.entries.get(&exclusion.node))
+        self.entries
+            .get(&exclusion.node)
             .is_some_and(|entry| entry.generation.get_exclusion_epoch() == epoch)
     }
 }
@@ -140,7 +146,10 @@ impl Context {
     pub(super) fn require_admission(&self, membership: &Membership) -> Result<(), Refusal> {
         let get_generation = |node| self.get_generation(node);
         if !self.exclusion.is_returning
-            || (self.exclusion.readmission).is_admitted(self.node, membership, get_generation)
+            || self
+                .exclusion
+                .readmission
+                .is_admitted(self.node, membership, get_generation)
         {
             return Ok(());
         }
@@ -192,7 +201,10 @@ impl Context {
 
     /// Returns whether the operator has declared the disk of `peer` lost, and it is indeed silent.
     pub(super) fn is_peer_lost(&self, peer: NodeId) -> bool {
-        (self.exclusion.entries.get(&peer)).is_some_and(|entry| entry.is_declared_lost)
+        self.exclusion
+            .entries
+            .get(&peer)
+            .is_some_and(|entry| entry.is_declared_lost)
             && self.peers.get_state(self.now, peer) == PeerState::Dead
     }
 
@@ -204,7 +216,7 @@ impl Context {
             .record_confirmation(peer, generation, status.stored_generation);
         state.may_be_excluded &= state.has_expired_sessions;
         if state.is_returning {
-            state.next_review_time = self.now;
+            state.next_evaluation_time = self.now;
         }
         self.peers.record_report(
             self.now,
@@ -227,7 +239,7 @@ impl Context {
         self.exclusion.generation_batch = self.disk.get_open_number();
         self.exclusion.expire_status();
         self.exclusion.has_new_generations = true;
-        self.review_admission();
+        self.evaluate_admission();
     }
 
     /// Takes the generations of `catalog`, which may be older than the disk.
@@ -242,11 +254,13 @@ impl Context {
         self.raise_generations(
             log_nodes.map(|spec| (spec.id, catalog.get_quorum_generation(spec.id))),
         );
-        let epoch = (catalog.get_quorum_generation(self.node)).get_exclusion_epoch();
+        let epoch = catalog
+            .get_quorum_generation(self.node)
+            .get_exclusion_epoch();
         if epoch > self.exclusion.readmission.catalog_epoch {
             self.exclusion.readmission.catalog_epoch = epoch;
             self.save_metadata();
-            self.review_admission();
+            self.evaluate_admission();
         }
     }
 
@@ -266,7 +280,8 @@ impl Context {
 
     /// Takes the log nodes of `catalog`, once the replicas reflect its timelines.
     pub(super) fn apply_catalog_nodes(&mut self, catalog: &Catalog) {
-        self.exclusion.entries = (catalog.iter_nodes())
+        self.exclusion.entries = catalog
+            .iter_nodes()
             .filter(|spec| spec.role == NodeRole::LogNode && spec.state != NodeState::Removed)
             .map(|spec| {
                 let entry = CatalogEntry {
@@ -287,7 +302,7 @@ impl Context {
         state.session_generation = session_generation;
         state.next_commit_time = Some(self.now);
         state.last_iteration_time = self.now;
-        self.review_admission();
+        self.evaluate_admission();
     }
 
     /// Sends statuses, ends this node's own exclusion, and proposes catalog changes.
@@ -296,14 +311,15 @@ impl Context {
         if now
             < self
                 .exclusion
-                .next_review_time
+                .next_evaluation_time
                 .min(self.exclusion.next_status_time)
         {
             return;
         }
-        self.exclusion.next_review_time = now + EXCLUSION_REVIEW_INTERVAL;
+        self.exclusion.next_evaluation_time = now + EXCLUSION_REVIEW_INTERVAL;
         let entries = std::mem::take(&mut self.exclusion.entries);
-        let peers: Vec<_> = (entries.iter())
+        let peers: Vec<_> = entries
+            .iter()
             .filter(|&(&peer, _)| peer != node && self.writer.get_links().is_requested(peer))
             .map(|(&peer, entry)| Peer {
                 node: peer,
@@ -347,7 +363,7 @@ impl Context {
         self.exclusion.entries = entries;
     }
 
-    fn review_admission(&mut self) {
+    fn evaluate_admission(&mut self) {
         let generation = self.get_generation(self.node);
         let is_returning = !self
             .exclusion
@@ -381,10 +397,10 @@ impl Context {
     }
 
     fn send_statuses(&mut self, peers: &[Peer<'_>]) {
-        let is_stored = (self
+        let is_stored = self
             .disk
-            .find_waiting_outputs(self.exclusion.generation_batch))
-        .is_none();
+            .find_waiting_outputs(self.exclusion.generation_batch)
+            .is_none();
         // An excluded peer that a quorum needs waits for the report of this failure.
         let failure_counts = [PeerState::Suspect, PeerState::Dead]
             .map(|state| peers.iter().filter(|peer| peer.state == state).count());
@@ -413,7 +429,8 @@ impl Context {
                     silent_nodes: silent_nodes.clone(),
                     suspect_nodes: suspect_nodes.clone(),
                 };
-                (self.sessions).send_response(session, Response::PeerStatus(Box::new(status)));
+                self.sessions
+                    .send_response(session, Response::PeerStatus(Box::new(status)));
             }
         }
     }
@@ -423,7 +440,9 @@ impl LogNode {
     /// Returns how to open sessions with peers, until the next [`Action::ReopenSessions`].
     pub fn get_session_options(&self) -> SessionOptions {
         let context = &self.context;
-        (context.settings).to_session_options(context.node, context.exclusion.session_generation)
+        context
+            .settings
+            .to_session_options(context.node, context.exclusion.session_generation)
     }
 
     /// Ends all sessions once the node is excluded or has returned, because each speaks for the
@@ -443,7 +462,10 @@ impl LogNode {
             return None;
         }
         self.context.exclusion.session_generation = generation;
-        let sessions: Vec<_> = (self.context.sessions.iter_roles())
+        let sessions: Vec<_> = self
+            .context
+            .sessions
+            .iter_roles()
             .map(|entry| entry.0)
             .collect();
         for &session in &sessions {

@@ -28,7 +28,9 @@ impl LogNode {
         let observations = &mut self.context.observations;
         observations.expire_failures(now, self.context.disk.get_write_start());
         observations.sample_consumers(now, |timeline| {
-            (self.replicas.get_replica(timeline)).is_some_and(Replica::is_awaiting_consumer)
+            self.replicas
+                .get_replica(timeline)
+                .is_some_and(Replica::is_awaiting_consumer)
         });
     }
 
@@ -36,17 +38,20 @@ impl LogNode {
     /// `configured_budget_bytes`.
     pub fn inspect_health(&self, now: Instant, timelines: &[TimelineId]) -> LogNodeFacts {
         let (context, statistics) = (&self.context, self.get_statistics());
-        let stall_start = (context.disk.get_write_start()).filter(|_| context.is_disk_stalled());
+        let stall_start = context
+            .disk
+            .get_write_start()
+            .filter(|_| context.is_disk_stalled());
         let find_problems = |replica: &Replica| replica.iter_problems(context);
         let mut replica_problems: Vec<_> =
-            if Replica::may_refuse_settled(context, statistics.retained_bytes) {
+            if Replica::may_refuse_quiescent(context, statistics.retained_bytes) {
                 self.replicas
                     .iter_replicas()
                     .flat_map(find_problems)
                     .collect()
             } else {
                 self.replicas
-                    .iter_unsettled()
+                    .iter_nonquiescent()
                     .flat_map(find_problems)
                     .collect()
             };
@@ -74,7 +79,8 @@ impl LogNode {
             is_upload_limited: context.uploads.is_limit_exceeded(),
             replica_problems,
             limited_tenants: context.admission.tenants.list_limited_tenants(context.now),
-            replicas: (timelines.iter())
+            replicas: timelines
+                .iter()
                 .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))
                 .collect(),
             tails: None,
@@ -82,15 +88,19 @@ impl LogNode {
             is_excluded: context.is_excluded() || !unconfirmed_peers.is_empty(),
             unconfirmed_peers,
             silent_peers: self.list_silent_peers(now),
-            moves: (observations.moving_timelines.iter())
+            moves: observations
+                .moving_timelines
+                .iter()
                 .filter_map(|&timeline| Some((timeline, self.get_membership(timeline)?)))
-                .filter(|(_, it)| {
-                    !it.iter_peers(context.node)
+                .filter(|(_, entry)| {
+                    !entry
+                        .iter_peers(context.node)
                         .all(|peer| context.is_peer_alive(peer))
                 })
                 .take(MAX_REPORTED_MOVE_COUNT)
                 .collect(),
-            unconsumed_timelines: (observations.iter_unconsumed(now))
+            unconsumed_timelines: observations
+                .iter_unconsumed(now)
                 .filter_map(|timeline| Some((timeline, self.get_membership(timeline)?.members)))
                 .collect(),
         }
@@ -98,7 +108,8 @@ impl LogNode {
 
     /// Returns the timelines whose replica holds a committed segment that it has not found in the store.
     pub fn list_uncompared_timelines(&self) -> Vec<TimelineId> {
-        (self.replicas.iter_replicas())
+        self.replicas
+            .iter_replicas()
             .filter(|replica| replica.has_uncompared_segment())
             .map(|replica| replica.spec.id)
             .collect()
@@ -110,7 +121,10 @@ impl LogNode {
 
     fn list_silent_peers(&self, now: Instant) -> Vec<NodeId> {
         let context = &self.context;
-        (context.peers.iter_peers().map(|(peer, _)| peer))
+        context
+            .peers
+            .iter_peers()
+            .map(|(peer, _)| peer)
             .filter(|&peer| peer != context.node && context.writer.get_links().is_requested(peer))
             .filter(|&peer| context.peers.get_state(now, peer) == PeerState::Dead)
             .collect()

@@ -136,11 +136,12 @@ impl LogNode {
                 .push(WriteOperation::SetNodeMetadata { metadata });
         }
         let batch = &mut context.disk.open_batch;
-        (self.replicas).update_each(&batch.metadata_replicas, |replica| {
-            batch
-                .operations
-                .extend(replica.seal_batch(context.format_level))
-        });
+        self.replicas
+            .update_each(&batch.metadata_replicas, |replica| {
+                batch
+                    .operations
+                    .extend(replica.seal_batch(context.format_level))
+            });
         Some(context.disk.seal_batch(context.now))
     }
 
@@ -173,7 +174,7 @@ impl LogNode {
         for output in batch.outputs {
             self.context.emit_output(output);
         }
-        (self.replicas).update_each(&batch.replicas, |replica| {
+        self.replicas.update_each(&batch.replicas, |replica| {
             replica.handle_synced(&mut self.context)
         });
     }
@@ -261,7 +262,9 @@ impl LogNode {
                 if has_failed && self.repeat_verification(timeline, segment) {
                     return;
                 }
-                (self.context.uploads).finish_upload(now, timeline, segment, has_failed);
+                self.context
+                    .uploads
+                    .finish_upload(now, timeline, segment, has_failed);
                 self.context.record_event(Event::UploadFinished {
                     timeline,
                     segment,
@@ -287,9 +290,10 @@ impl LogNode {
                     .comparisons
                     .finish_transfer(&(timeline, segment));
                 // A result from before a suspension may describe another store.
-                let outcome = match count == Some(self.context.store.resumption_count) {
-                    true => outcome,
-                    false => UploadOutcome::Failed,
+                let outcome = if count == Some(self.context.store.resumption_count) {
+                    outcome
+                } else {
+                    UploadOutcome::Failed
                 };
                 self.update_replica(timeline, |replica, context| {
                     replica.finish_comparison(context, segment, outcome)
@@ -395,11 +399,13 @@ impl LogNode {
         timeline: TimelineId,
         update: impl FnOnce(&mut Replica, &mut Context),
     ) {
-        (self.replicas).update_replica(timeline, |replica| update(replica, &mut self.context));
+        self.replicas
+            .update_replica(timeline, |replica| update(replica, &mut self.context));
     }
 
     fn update_all_replicas(&mut self, mut update: impl FnMut(&mut Replica, &mut Context)) {
-        (self.replicas).update_all(|replica| update(replica, &mut self.context));
+        self.replicas
+            .update_all(|replica| update(replica, &mut self.context));
     }
 
     fn admit_transfers(&mut self) {

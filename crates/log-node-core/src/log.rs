@@ -80,7 +80,9 @@ impl Log {
 
     /// Returns the first byte that is in an extent or on the disk.
     pub(super) fn get_retained_lsn(&self) -> Lsn {
-        (self.extents.first()).map_or(self.start_lsn, |extent| extent.range.start)
+        self.extents
+            .first()
+            .map_or(self.start_lsn, |extent| extent.range.start)
     }
 
     pub(super) fn get_flush_lsn(&self) -> Lsn {
@@ -117,9 +119,10 @@ impl Log {
     /// Notes that every batch before the open one is durable. `end_lsn` is the acceptor's.
     pub(super) fn finish_batch(&mut self, context: &Context, end_lsn: Lsn) {
         debug_assert_eq!(self.end_lsn, end_lsn);
-        self.flush_lsn = match self.batch == context.disk.get_open_number() {
-            true => self.sealed_lsn,
-            false => self.end_lsn,
+        self.flush_lsn = if self.batch == context.disk.get_open_number() {
+            self.sealed_lsn
+        } else {
+            self.end_lsn
         };
     }
 
@@ -159,7 +162,9 @@ impl Log {
     pub(super) fn append_data(&mut self, context: &mut Context, lsn: Lsn, data: Bytes) {
         let (timeline, end_lsn) = (self.timeline, lsn + data.len() as u64);
         context.disk.open_batch.byte_count += data.len() as u64 + ENTRY_OVERHEAD_BYTES;
-        (context.cache).push_chunk(context.now, &mut self.cache_cursor, lsn, data.clone());
+        context
+            .cache
+            .push_chunk(context.now, &mut self.cache_cursor, lsn, data.clone());
         // Otherwise a tick's appends would exceed the limit, and be freed in one pause.
         context
             .cache
@@ -190,7 +195,9 @@ impl Log {
         let timeline = self.timeline;
         self.queue_write(context, WriteOperation::Truncate { timeline, lsn });
         self.versions.record_truncation(context.allocate_id(), lsn);
-        (context.cache).discard_suffix(context.now, &mut self.cache_cursor, lsn);
+        context
+            .cache
+            .discard_suffix(context.now, &mut self.cache_cursor, lsn);
         self.invalidate_suffix(lsn);
     }
 
@@ -226,7 +233,9 @@ impl Log {
         let (timeline, lsn) = (self.timeline, extent.range.end);
         context.tails.add_extent(&extent);
         self.extents.push(extent);
-        (context.tails).record_extent_count(timeline, self.extents.len());
+        context
+            .tails
+            .record_extent_count(timeline, self.extents.len());
         self.discard_prefix(context, lsn);
         self.record_when_durable(context, Event::Offloaded { timeline, lsn });
     }
@@ -236,8 +245,10 @@ impl Log {
     pub(super) fn relocate_extent(&mut self, context: &mut Context, copy: TailExtent) {
         let (timeline, lsn) = (self.timeline, copy.range.end);
         let (Ok(first_index), Ok(last_index)) = (
-            (self.extents).binary_search_by_key(&copy.range.start, |extent| extent.range.start),
-            (self.extents).binary_search_by_key(&lsn, |extent| extent.range.end),
+            self.extents
+                .binary_search_by_key(&copy.range.start, |extent| extent.range.start),
+            self.extents
+                .binary_search_by_key(&lsn, |extent| extent.range.end),
         ) else {
             return;
         };
@@ -251,10 +262,14 @@ impl Log {
 
     /// Drops the extents that end at or below `lsn`.
     pub(super) fn release_extents(&mut self, context: &mut Context, lsn: Lsn) {
-        let count = (self.extents).partition_point(|extent| extent.range.end <= lsn);
+        let count = self
+            .extents
+            .partition_point(|extent| extent.range.end <= lsn);
         if count > 0 {
             self.save_metadata(context);
-            (self.extents.drain(..count)).for_each(|extent| context.release_extent(&extent));
+            self.extents
+                .drain(..count)
+                .for_each(|extent| context.release_extent(&extent));
             self.extents.shrink_to_fit();
         }
     }

@@ -47,7 +47,7 @@ impl LogVersions {
     /// Starts a `version` that has the bytes of the current one below `lsn`.
     pub(super) fn record_truncation(&mut self, version: u64, lsn: Lsn) {
         let truncations = &mut self.truncations;
-        truncations.truncate(truncations.partition_point(|it| it.lsn < lsn));
+        truncations.truncate(truncations.partition_point(|truncation| truncation.lsn < lsn));
         if truncations.len() == MAX_TRUNCATION_COUNT {
             let oldest = truncations.remove(0);
             truncations[0].lsn = oldest.lsn;
@@ -61,8 +61,11 @@ impl LogVersions {
         if version < self.min_valid {
             return Lsn(0);
         }
-        let first = self.truncations.iter().find(|it| it.version > version);
-        first.map_or(Lsn(u64::MAX), |it| it.lsn)
+        let first = self
+            .truncations
+            .iter()
+            .find(|truncation| truncation.version > version);
+        first.map_or(Lsn(u64::MAX), |truncation| truncation.lsn)
     }
 }
 
@@ -81,9 +84,10 @@ mod tests {
             for (index, read_version) in (1..version).enumerate() {
                 let expected = *lsns[index..].iter().min().unwrap();
                 let actual = versions.find_unchanged_lsn(read_version);
-                match lsns.len() - index < MAX_TRUNCATION_COUNT {
-                    true => assert_eq!(actual, expected),
-                    false => assert!(actual <= expected),
+                if lsns.len() - index < MAX_TRUNCATION_COUNT {
+                    assert_eq!(actual, expected)
+                } else {
+                    assert!(actual <= expected)
                 }
             }
             assert_eq!(versions.find_unchanged_lsn(version), Lsn(u64::MAX));

@@ -71,9 +71,10 @@ impl Observations {
                 self.consumer_times.remove(&timeline);
             }
             Some(ConsumerSpec::External(_)) => {
-                let timeout = match spec.is_some_and(|spec| spec.is_postgres()) {
-                    true => POSTGRES_CONSUMER_TIMEOUT,
-                    false => CONSUMER_TIMEOUT,
+                let timeout = if spec.is_some_and(|spec| spec.is_postgres()) {
+                    POSTGRES_CONSUMER_TIMEOUT
+                } else {
+                    CONSUMER_TIMEOUT
                 };
                 self.consumer_times
                     .entry(timeline)
@@ -106,7 +107,8 @@ impl Observations {
 
     /// Iterates, by id, over the timelines that have waited for their consumer's timeout.
     pub(super) fn iter_unconsumed(&self, now: Instant) -> impl Iterator<Item = TimelineId> {
-        (self.consumer_times.iter())
+        self.consumer_times
+            .iter()
             .filter(move |(_, (time, timeout))| now - *time >= *timeout)
             .map(|(timeline, _)| *timeline)
     }
@@ -121,7 +123,7 @@ impl Observations {
         let previous = self.read_failures.remove(&timeline);
         if self.read_failures.len() < MAX_READ_FAILURE_COUNT {
             let failure = ReadFailure {
-                first_time: previous.map_or(now, |it| it.first_time),
+                first_time: previous.map_or(now, |failure| failure.first_time),
                 last_time: now,
                 lsn,
                 error: error.to_owned(),
@@ -132,25 +134,40 @@ impl Observations {
 
     /// A read of another range says nothing about the failing one.
     pub(super) fn record_read_success(&mut self, timeline: TimelineId, range: &Range<Lsn>) {
-        if (self.read_failures.get(&timeline)).is_some_and(|it| range.contains(&it.lsn)) {
+        if self
+            .read_failures
+            .get(&timeline)
+            .is_some_and(|failure| range.contains(&failure.lsn))
+        {
             self.read_failures.remove(&timeline);
         }
     }
 
     /// Iterates over the timelines whose reads keep failing, with the detail.
     pub(super) fn iter_read_failures(&self) -> impl Iterator<Item = (TimelineId, String)> {
-        (self.read_failures.iter())
-            .filter(|(_, it)| it.last_time - it.first_time >= MIN_READ_FAILURE_DURATION)
-            .map(|(timeline, it)| (*timeline, format!("at LSN {}: {}", it.lsn, it.error)))
+        self.read_failures
+            .iter()
+            .filter(|(_, failure)| {
+                failure.last_time - failure.first_time >= MIN_READ_FAILURE_DURATION
+            })
+            .map(|(timeline, failure)| {
+                (
+                    *timeline,
+                    format!("at LSN {}: {}", failure.lsn, failure.error),
+                )
+            })
     }
 
     /// Forgets the failures that have not recurred. `write_start_time` is that of the write in
     /// progress, which may be the next slow one.
     pub(super) fn expire_failures(&mut self, now: Instant, write_start_time: Option<Instant>) {
-        (self.read_failures).retain(|_, it| now - it.last_time < READ_FAILURE_LIFETIME);
-        (self.refused_appends).retain(|_, (time, _)| now - *time < REFUSED_APPEND_LIFETIME);
+        self.read_failures
+            .retain(|_, failure| now - failure.last_time < READ_FAILURE_LIFETIME);
+        self.refused_appends
+            .retain(|_, (time, _)| now - *time < REFUSED_APPEND_LIFETIME);
         let time = write_start_time.unwrap_or(now);
-        (self.slow_write).take_if(|(end_time, _)| time - *end_time >= SLOW_WRITE_LIFETIME);
+        self.slow_write
+            .take_if(|(end_time, _)| time - *end_time >= SLOW_WRITE_LIFETIME);
     }
 }
 

@@ -62,7 +62,11 @@ impl PendingRead {
     /// Returns the prefix of `range` for which memory is reserved.
     pub(super) fn get_admitted_range(&self) -> Range<Lsn> {
         let Range { start, end } = self.range;
-        start..(self.reservation.as_ref()).map_or(end, |it| end.min(start + it.get_size()))
+        start
+            ..self
+                .reservation
+                .as_ref()
+                .map_or(end, |reservation| end.min(start + reservation.get_size()))
     }
 
     fn get_flow_key(&self) -> FlowKey {
@@ -173,13 +177,16 @@ impl ReadQueue {
         let has_capacity = usage.is_within(MAX_NODE_READ_COUNT, max_node_bytes);
         let has_store_capacity = store_usage.is_within(MAX_NODE_READ_COUNT / 2, max_node_bytes / 2);
         let get_priority = |reads: &VecDeque<PendingRead>| {
-            (reads.front()).map(|read| matches!(read.purpose, ReadPurpose::Stream(_)))
+            reads
+                .front()
+                .map(|read| matches!(read.purpose, ReadPurpose::Stream(_)))
         };
         let is_store_next = has_store_capacity
             && get_priority(&self.node_store_reads) >= get_priority(&self.node_reads);
-        let reads = match is_store_next {
-            true => &mut self.node_store_reads,
-            false => &mut self.node_reads,
+        let reads = if is_store_next {
+            &mut self.node_store_reads
+        } else {
+            &mut self.node_reads
         };
         let read = reads.pop_front_if(|_| has_capacity);
         read.or_else(|| self.pop_client_read())
@@ -216,7 +223,8 @@ impl ReadQueue {
                 && let Some(byte_count) = self.client_store_bytes.remove(&owner)
                 && byte_count > read.get_cost()
             {
-                (self.client_store_bytes).insert(owner, byte_count - read.get_cost());
+                self.client_store_bytes
+                    .insert(owner, byte_count - read.get_cost());
             }
         }
         Some((read, plan))
@@ -250,19 +258,25 @@ impl ReadQueue {
         let mut queues = self.client_reads.iter_after(None);
         let (position, reservation) = queues.find_map(|(position, queue)| {
             let (read, account) = (queue.reads.front()?, Account::Responses(queue.owner));
-            let is_pipelined = (self.backlogs.get(&read.get_flow_key()))
+            let is_pipelined = self
+                .backlogs
+                .get(&read.get_flow_key())
                 .is_some_and(|backlog| backlog.admitted_bytes >= GUARANTEED_SESSION_BYTES);
             let share = (queue.owner, read.store_owner, is_pipelined);
             if full_share.replace(share) == Some(share) {
                 return None;
             }
-            let store_bytes = (read.store_owner).and_then(|it| self.client_store_bytes.get(&it));
+            let store_bytes = read
+                .store_owner
+                .and_then(|owner| self.client_store_bytes.get(&owner));
             let limit = self.memory.get_limit(account);
             if store_bytes.is_some_and(|&bytes| bytes >= limit / 2) {
                 return None;
             }
             // Reads that hang in the store must not serialize the local ones.
-            let exempt_bytes = (self.client_store_bytes.get(&queue.owner))
+            let exempt_bytes = self
+                .client_store_bytes
+                .get(&queue.owner)
                 .filter(|_| read.store_owner.is_none())
                 .unwrap_or(&0);
             let used_bytes = self.memory.get_used_bytes(account);
@@ -276,9 +290,10 @@ impl ReadQueue {
                 Some(_) => share_bytes / 8 * 7,
                 None => share_bytes / 4 * 3,
             };
-            let byte_count = match used_bytes >= threshold_bytes {
-                true => read.get_cost().min(SHORT_RESPONSE_BYTES),
-                false => read.get_cost(),
+            let byte_count = if used_bytes >= threshold_bytes {
+                read.get_cost().min(SHORT_RESPONSE_BYTES)
+            } else {
+                read.get_cost()
             };
             Some((position, self.memory.try_reserve(account, byte_count)?))
         })?;

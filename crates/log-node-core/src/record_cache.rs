@@ -90,7 +90,8 @@ impl RecordCache {
 
     /// Drops the oldest entries until the rest are within `max_bytes` and `max_age`.
     pub(super) fn evict_entries(&mut self, now: Instant, max_bytes: u64, max_age: Duration) {
-        while let Some(entry) = (self.entries)
+        while let Some(entry) = self
+            .entries
             .pop_front_if(|entry| self.byte_count > max_bytes || entry.insert_time + max_age < now)
         {
             self.byte_count -= entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
@@ -150,9 +151,11 @@ impl RecordCache {
 
     /// Returns the entry that holds the byte at `lsn`.
     fn find_entry(&self, cursor: CacheCursor, lsn: Lsn) -> Option<&Entry> {
-        let mut entry = (self.get_entry(cursor.last)).filter(|last| lsn < last.get_end_lsn())?;
+        let mut entry = self
+            .get_entry(cursor.last)
+            .filter(|last| lsn < last.get_end_lsn())?;
         if entry.lsn > lsn {
-            while let Some(end) = (self.get_entry(entry.group_end)).filter(|end| end.lsn >= lsn) {
+            while let Some(end) = self.get_entry(entry.group_end).filter(|end| end.lsn >= lsn) {
                 entry = end;
             }
         }
@@ -187,7 +190,7 @@ mod tests {
             }
             for start in (0..log.len()).step_by(37).chain([log.len()]) {
                 let actual = cache.read_prefix(cursor, Lsn(start as u64)..Lsn(u64::MAX));
-                prop_assert_eq!(actual.as_deref(), Some(&log[start..]).filter(|it| !it.is_empty()));
+                prop_assert_eq!(actual.as_deref(), Some(&log[start..]).filter(|bytes| !bytes.is_empty()));
             }
             prop_assert_eq!(cache.find_initial_lsn(cursor), (!log.is_empty()).then_some(Lsn(0)));
             cache.evict_entries(Instant::ZERO, 0, Duration::ZERO);

@@ -127,7 +127,8 @@ impl LogNode {
         node.outdated.is_store_recovered = is_store_recovered;
         // A damaged disk may have lost replicas, which would then pass for new timelines.
         if verification != DiskVerification::Damaged {
-            (node.context).restore_applied_exclusions(catalog, &metadata.applied_exclusions);
+            node.context
+                .restore_applied_exclusions(catalog, &metadata.applied_exclusions);
         }
         node.handle_catalog(now, catalog);
         node.context.restore_admission(metadata.catalog_epoch);

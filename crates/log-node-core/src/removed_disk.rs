@@ -23,17 +23,19 @@ pub fn find_lost_lsn(
         let promise = state.writer_promise;
         promise.term < term
             && state.opened_term == promise.term
-            && (promise.writer).map_or(promise.term.0 == 0, |id| {
+            && promise.writer.map_or(promise.term.0 == 0, |id| {
                 Some(id) != acceptor.promise.writer
             })
     };
     let is_opening_forgotten = acceptor.promise == acceptor.writer_promise
         && acceptor.promise.term == term
-        && (states.iter())
-            .all(|it| it.promise.term < term || (has_appends && has_earlier_writer(it)));
-    let lsn = match is_opening_forgotten {
-        true => stored.end_lsn,
-        false => acceptor.commit_lsn,
+        && states
+            .iter()
+            .all(|state| state.promise.term < term || (has_appends && has_earlier_writer(state)));
+    let lsn = if is_opening_forgotten {
+        stored.end_lsn
+    } else {
+        acceptor.commit_lsn
     };
     let best = states.iter().max_by_key(|state| state.get_position());
     let is_lost = best.is_some_and(|best| {

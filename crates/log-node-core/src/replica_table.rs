@@ -49,7 +49,7 @@ pub(super) struct ReplicaTable {
     replicas: Vec<Option<Box<Replica>>>,
     vacant_positions: Vec<usize>,
     /// The replicas that have a timeout or a retry to run.
-    unsettled: FixedBitSet,
+    nonquiescent: FixedBitSet,
     /// The replicas whose progress has changed since their last report.
     unreported: FixedBitSet,
     retained_bytes: u64,
@@ -76,7 +76,10 @@ impl ReplicaTable {
     }
 
     pub(super) fn find_index(&self, timeline: TimelineId) -> ReplicaIndex {
-        (self.indexes.get(&timeline).copied()).unwrap_or(ReplicaIndex::NONE)
+        self.indexes
+            .get(&timeline)
+            .copied()
+            .unwrap_or(ReplicaIndex::NONE)
     }
 
     pub(super) fn get_replica(&self, timeline: TimelineId) -> Option<&Replica> {
@@ -89,19 +92,22 @@ impl ReplicaTable {
         self.replicas.iter().filter_map(Option::as_deref)
     }
 
-    pub(super) fn iter_unsettled(&self) -> impl Iterator<Item = &Replica> {
-        (self.unsettled.ones()).filter_map(|position| self.replicas[position].as_deref())
-    }
-
-    pub(super) fn iter_settled(&self, slice: Slice) -> impl Iterator<Item = &Replica> {
-        self.get_positions(slice)
-            .filter(|&position| !self.unsettled.contains(position))
+    pub(super) fn iter_nonquiescent(&self) -> impl Iterator<Item = &Replica> {
+        self.nonquiescent
+            .ones()
             .filter_map(|position| self.replicas[position].as_deref())
     }
 
-    /// Returns whether every replica that is marked as settled satisfies `predicate`.
-    pub(super) fn check_settled(&self, predicate: impl Fn(&Replica) -> bool) -> bool {
-        (self.unsettled.zeroes())
+    pub(super) fn iter_quiescent(&self, slice: Slice) -> impl Iterator<Item = &Replica> {
+        self.get_positions(slice)
+            .filter(|&position| !self.nonquiescent.contains(position))
+            .filter_map(|position| self.replicas[position].as_deref())
+    }
+
+    /// Returns whether every replica that is marked as quiescent satisfies `predicate`.
+    pub(super) fn check_quiescent(&self, predicate: impl Fn(&Replica) -> bool) -> bool {
+        self.nonquiescent
+            .zeroes()
             .all(|position| self.replicas[position].as_deref().is_none_or(&predicate))
     }
 
@@ -115,7 +121,7 @@ impl ReplicaTable {
         self.retained_bytes += replica.get_retained_bytes();
         self.indexes.insert(replica.spec.id, index);
         self.replicas[position] = Some(Box::new(replica));
-        self.unsettled.grow_and_insert(position);
+        self.nonquiescent.grow_and_insert(position);
         self.unreported.grow_and_insert(position);
     }
 
@@ -127,7 +133,7 @@ impl ReplicaTable {
         }
         self.vacant_positions.push(position);
         self.retained_bytes -= replica.get_retained_bytes();
-        self.unsettled.remove(position);
+        self.nonquiescent.remove(position);
         self.unreported.remove(position);
         Some(*replica)
     }
@@ -145,7 +151,7 @@ impl ReplicaTable {
         self.retained_bytes -= replica.get_retained_bytes();
         let result = update(replica);
         self.retained_bytes += replica.get_retained_bytes();
-        self.unsettled.set(position, !replica.is_settled());
+        self.nonquiescent.set(position, !replica.is_quiescent());
         if reported.is_some_and(|progress| progress != replica.build_progress()) {
             self.unreported.insert(position);
         }
@@ -201,8 +207,8 @@ impl ReplicaTable {
         }
     }
 
-    pub(super) fn list_unsettled(&self, slice: Slice) -> Vec<ReplicaIndex> {
-        list_indexes(&self.unsettled, self.get_positions(slice))
+    pub(super) fn list_nonquiescent(&self, slice: Slice) -> Vec<ReplicaIndex> {
+        list_indexes(&self.nonquiescent, self.get_positions(slice))
     }
 
     /// Returns the changed replicas of `slice`, which the caller must report.
@@ -220,9 +226,9 @@ impl ReplicaTable {
 }
 
 fn list_indexes(set: &FixedBitSet, positions: Range<usize>) -> Vec<ReplicaIndex> {
-    (set.ones()
-        .skip_while(|&position| position < positions.start))
-    .take_while(|&position| position < positions.end)
-    .map(|position| ReplicaIndex(position as u32))
-    .collect()
+    set.ones()
+        .skip_while(|&position| position < positions.start)
+        .take_while(|&position| position < positions.end)
+        .map(|position| ReplicaIndex(position as u32))
+        .collect()
 }

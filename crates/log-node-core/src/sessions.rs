@@ -183,7 +183,11 @@ impl Sessions {
         while let Some(id) = self.outbox.ready_sessions.pop_front() {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.last_response_time = now;
-                if (session.responses.iter()).any(|response| response.get_timeline().is_some()) {
+                if session
+                    .responses
+                    .iter()
+                    .any(|response| response.get_timeline().is_some())
+                {
                     (session.last_reply_time, session.is_idle) = (now, false);
                 }
                 session.last_response_count = session.responses.len();
@@ -212,7 +216,9 @@ impl Outbox {
         if session.responses.is_empty() {
             self.ready_sessions.push_back(id);
             session.responses = self.spare_vectors.pop().unwrap_or_default();
-            (session.responses).reserve(session.last_response_count * 3 / 2);
+            session
+                .responses
+                .reserve(session.last_response_count * 3 / 2);
         }
         session.responses.push(response);
     }

@@ -63,7 +63,11 @@ impl ReplicaSummary {
     /// bytes of `uncommitted_range` after its own commit position.
     pub fn extend_commit_lsn(&self, history: &TermHistory, uncommitted_range: Range<Lsn>) -> Lsn {
         let Range { start, end } = uncommitted_range;
-        start.max((history.find_match_lsn(start, end, &self.history)).min(self.commit_lsn))
+        start.max(
+            history
+                .find_match_lsn(start, end, &self.history)
+                .min(self.commit_lsn),
+        )
     }
 
     /// Returns whether one of `peers` has committed the byte before `end_lsn`, and none of those shows
@@ -121,21 +125,30 @@ impl StoredReplica {
     /// Returns the end of the bytes that this replica can upload, or that any has discarded.
     pub fn get_recovery_end_lsn(&self) -> Lsn {
         let complete_lsn = self.spec.segment_size.round_down(self.end_lsn);
-        (self.committed_range.end.max(complete_lsn)).max(self.discarded_lsn)
+        self.committed_range
+            .end
+            .max(complete_lsn)
+            .max(self.discarded_lsn)
     }
 
     /// Returns whether the disk and `tails` hold all of the segment `range`, committed or not.
     pub fn has_segment(&self, range: &Range<Lsn>, tails: &BTreeSet<TailId>) -> bool {
         range.end <= self.end_lsn
-            && (self.iter_lost_ranges(tails))
+            && self
+                .iter_lost_ranges(tails)
                 .all(|lost| lost.end <= range.start || range.end <= lost.start)
     }
 
     /// Iterates over the bytes below the start of the disk that are in none of `tails`.
     fn iter_lost_ranges(&self, tails: &BTreeSet<TailId>) -> impl Iterator<Item = Range<Lsn>> {
-        let first_lsn =
-            (self.extents.first()).map_or(self.committed_range.start, |(extent, ..)| extent.start);
-        let lost_extents = (self.extents.iter()).filter(|(_, tail, _)| !tails.contains(tail));
+        let first_lsn = self
+            .extents
+            .first()
+            .map_or(self.committed_range.start, |(extent, ..)| extent.start);
+        let lost_extents = self
+            .extents
+            .iter()
+            .filter(|(_, tail, _)| !tails.contains(tail));
         std::iter::once(self.spec.start_lsn..first_lsn)
             .chain(lost_extents.map(|(extent, ..)| extent.clone()))
     }
@@ -143,7 +156,8 @@ impl StoredReplica {
     /// Returns the parts of the segment `range` that this replica cannot serve if the store lacks
     /// that segment, and has only `tails`. It omits bytes that no replica has discarded.
     pub fn find_gaps(&self, range: Range<Lsn>, tails: &BTreeSet<TailId>) -> Vec<Range<Lsn>> {
-        let gaps: Vec<_> = (self.iter_lost_ranges(tails))
+        let gaps: Vec<_> = self
+            .iter_lost_ranges(tails)
             .chain(std::iter::once(
                 self.committed_range.end..self.discarded_lsn.max(self.trimmed_lsn),
             ))
@@ -151,9 +165,10 @@ impl StoredReplica {
             .filter(|gap| !gap.is_empty())
             .collect();
         // The replicas regard this segment as uploaded, so they discard the remainder of it too.
-        match !gaps.is_empty() && range.end <= self.trimmed_lsn {
-            true => vec![range],
-            false => gaps,
+        if !gaps.is_empty() && range.end <= self.trimmed_lsn {
+            vec![range]
+        } else {
+            gaps
         }
     }
 }
@@ -161,7 +176,10 @@ impl StoredReplica {
 /// Returns the start of the first segment that a replica needs from no uploaded object. Its disk
 /// begins at `start_lsn`.
 fn find_trimmed_lsn(metadata: &ReplicaMetadata, start_lsn: Lsn) -> Lsn {
-    let first_lsn = (metadata.extents.first()).map_or(start_lsn, |extent| extent.range.start);
+    let first_lsn = metadata
+        .extents
+        .first()
+        .map_or(start_lsn, |extent| extent.range.start);
     Lsn(first_lsn
         .0
         .next_multiple_of(metadata.spec.segment_size.to_bytes()))
@@ -178,14 +196,19 @@ pub fn list_stored_replicas(stored: &StoredState) -> Result<Vec<StoredReplica>, 
         Ok(StoredReplica {
             spec: metadata.spec,
             committed_range: timeline.start_lsn..commit_lsn,
-            compared_lsn: (metadata.withheld_range.as_ref().map(|range| range.start))
+            compared_lsn: metadata
+                .withheld_range
+                .as_ref()
+                .map(|range| range.start)
                 .unwrap_or(timeline.end_lsn),
             end_lsn: timeline.end_lsn,
             discarded_lsn: timeline.start_lsn,
             trimmed_lsn: find_trimmed_lsn(&metadata, timeline.start_lsn),
             history: metadata.acceptor.history,
             peers: Vec::new(),
-            extents: (metadata.extents.into_iter())
+            extents: metadata
+                .extents
+                .into_iter()
                 .map(|extent| (extent.range, extent.tail, extent.offset))
                 .collect(),
         })

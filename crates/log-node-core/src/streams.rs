@@ -361,7 +361,7 @@ impl Streams {
     ) -> u64 {
         let mut streams = self.streams.iter_mut();
         streams
-            .find(|it| (it.session, it.epoch, it.next_lsn) == (session, epoch, lsn))
+            .find(|stream| (stream.session, stream.epoch, stream.next_lsn) == (session, epoch, lsn))
             .map_or(0, |stream| stream.send_data(context, header, data))
     }
 

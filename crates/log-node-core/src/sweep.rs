@@ -1,4 +1,4 @@
-//! Periodic work. It visits only the replicas that are unsettled or have changed.
+//! Periodic work. It visits only the replicas that are nonquiescent or have changed.
 
 use std::time::Duration;
 
@@ -38,7 +38,9 @@ impl LogNode {
         self.context.writer.handle_tick(now);
         self.context.admission.handle_tick(now);
         let cache_bytes = self.context.settings.cache_bytes;
-        (self.context.cache).evict_entries(now, cache_bytes, CACHE_DURATION);
+        self.context
+            .cache
+            .evict_entries(now, cache_bytes, CACHE_DURATION);
         // Outputs would accumulate behind the stalled write.
         if !self.context.is_disk_stalled() {
             self.continue_catalog_change();
@@ -63,8 +65,10 @@ impl LogNode {
     pub(super) fn record_slow_write(&mut self, now: Instant, start_time: Instant) {
         let observations = &mut self.context.observations;
         observations.record_tick_gap(now, now - self.sweep.last_tick_time);
-        let duration =
-            now - (observations.pause_end_time).map_or(start_time, |time| time.max(start_time));
+        let duration = now
+            - observations
+                .pause_end_time
+                .map_or(start_time, |time| time.max(start_time));
         if duration > self.context.settings.disk_stall_timeout {
             observations.slow_write = Some((now, duration));
         }
@@ -113,7 +117,9 @@ impl LogNode {
                 load: restrict_load(load, role),
                 is_idle,
                 incarnation: context.incarnation,
-                upload_limit: (context.uploads.get_limit())
+                upload_limit: context
+                    .uploads
+                    .get_limit()
                     .filter(|_| matches!(role, SessionRole::Peer { .. })),
                 is_recovering: self.sweep.recovery_start_time.is_some(),
                 is_draining: is_draining
@@ -136,7 +142,9 @@ impl LogNode {
 
     fn update_upload_limit(&mut self) {
         let context = &mut self.context;
-        let backlogs = (context.uploads.iter_waiting_timelines())
+        let backlogs = context
+            .uploads
+            .iter_waiting_timelines()
             .filter_map(|timeline| self.replicas.get_replica(timeline))
             .filter_map(|replica| replica.get_held_backlog_bytes(context.node))
             .collect();
@@ -147,18 +155,20 @@ impl LogNode {
         }
     }
 
-    /// A settled replica adds nothing to these gauges.
+    /// A quiescent replica adds nothing to these gauges.
     fn update_statistics(&mut self) {
         self.sweep.statistics = NodeStatistics::default();
         self.sweep.statistics.load.unverified_count = self.hibernating.count_unverified() as u32;
-        for replica in self.replicas.iter_unsettled() {
+        for replica in self.replicas.iter_nonquiescent() {
             replica.add_statistics(self.context.now, &mut self.sweep.statistics);
         }
     }
 
     /// Runs the probes that have become due within the last `tick_gap`, which cannot wait for a sweep.
     fn probe_silent_writers(&mut self, tick_gap: Duration) {
-        let timelines: Vec<_> = (self.replicas.iter_unsettled())
+        let timelines: Vec<_> = self
+            .replicas
+            .iter_nonquiescent()
             .filter(|replica| replica.is_probe_due(&self.context, tick_gap))
             .map(|replica| replica.spec.id)
             .collect();
@@ -169,14 +179,15 @@ impl LogNode {
 
     fn maintain_replicas(&mut self) {
         if self.context.exclusion.take_generation_change() {
-            let is_due = |replica: &Replica| replica.find_due_takeover(&self.context).is_some();
+            let is_due =
+                |replica: &Replica| replica.find_due_state_transfer(&self.context).is_some();
             self.replicas
-                .update_matching(is_due, Replica::request_review);
+                .update_matching(is_due, Replica::request_maintenance);
         }
         let slice = Slice::new(self.sweep.tick_count, TICKS_PER_SWEEP);
         self.sweep.tick_count += 1;
-        let indexes = self.replicas.list_unsettled(slice);
-        (self.replicas).update_each(&indexes, |replica| {
+        let indexes = self.replicas.list_nonquiescent(slice);
+        self.replicas.update_each(&indexes, |replica| {
             replica.run_maintenance(&mut self.context)
         });
         self.maintain_hibernation(slice);
@@ -184,11 +195,15 @@ impl LogNode {
             return;
         }
         debug_assert!(
-            (self.replicas).check_settled(|replica| !replica.needs_catch_up(&self.context))
+            self.replicas
+                .check_quiescent(|replica| !replica.needs_catch_up(&self.context))
         );
         debug_assert_eq!(
             self.context.stream_count as usize,
-            (self.replicas.iter_replicas().map(Replica::get_stream_count)).sum::<usize>()
+            self.replicas
+                .iter_replicas()
+                .map(Replica::get_stream_count)
+                .sum::<usize>()
         );
         self.update_statistics();
         self.context.uncommitted_bytes = self.sweep.statistics.uncommitted_bytes;
@@ -200,13 +215,17 @@ impl LogNode {
     /// Runs once per sweep, because each batch of reports wakes the thread that sends it.
     fn publish_reports(&mut self) {
         let sweep_duration = TICK_INTERVAL * TICKS_PER_SWEEP as u32;
-        let sweep_count = (self.context.settings.report_interval).div_duration_f32(sweep_duration);
+        let sweep_count = self
+            .context
+            .settings
+            .report_interval
+            .div_duration_f32(sweep_duration);
         let slice = Slice::new(
             self.sweep.tick_count / TICKS_PER_SWEEP - 1,
             sweep_count.round().max(1.0) as usize,
         );
         let indexes = self.replicas.take_unreported(slice);
-        (self.replicas).update_each(&indexes, |replica| {
+        self.replicas.update_each(&indexes, |replica| {
             replica.publish_progress(&mut self.context)
         });
         if slice.number == 0 {

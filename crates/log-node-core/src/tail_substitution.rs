@@ -101,9 +101,10 @@ impl TailSubstitution {
             };
             let mut metadata: ReplicaMetadata = decode_metadata(&timeline.metadata)?;
             for extent in std::mem::take(&mut metadata.extents) {
-                match self.lost_tails.contains(&extent.tail) {
-                    true => metadata.extents.extend(split_extent(&extent, sources)),
-                    false => metadata.extents.push(extent),
+                if self.lost_tails.contains(&extent.tail) {
+                    metadata.extents.extend(split_extent(&extent, sources))
+                } else {
+                    metadata.extents.push(extent)
                 }
             }
             timeline.metadata = encode_metadata(&metadata);

@@ -81,7 +81,10 @@ impl TailTable {
     }
 
     pub(super) fn remove_extent(&mut self, extent: &TailExtent) {
-        let object = (self.objects.get_mut(&extent.tail)).expect("every extent is counted");
+        let object = self
+            .objects
+            .get_mut(&extent.tail)
+            .expect("every extent is counted");
         object.live_bytes -= extent.get_byte_count();
         self.total.live_bytes -= extent.get_byte_count();
         if object.live_bytes == 0 {
@@ -144,15 +147,22 @@ impl TailTable {
         cursor: Option<TailId>,
     ) -> impl Iterator<Item = (TailId, u64)> {
         let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        let wrapped = (self.objects.iter()).take_while(move |(tail, _)| Some(**tail) <= cursor);
+        let wrapped = self
+            .objects
+            .iter()
+            .take_while(move |(tail, _)| Some(**tail) <= cursor);
         let needs_repair = self.needs_repair();
-        (self.objects.range((start, Bound::Unbounded)).chain(wrapped))
-            .filter(move |(tail, usage)| match needs_repair {
-                true => self
-                    .suspects
-                    .get(tail)
-                    .is_some_and(|suspicion| suspicion.is_confirmed),
-                false => usage.get_excess_bytes() > 0,
+        self.objects
+            .range((start, Bound::Unbounded))
+            .chain(wrapped)
+            .filter(move |(tail, usage)| {
+                if needs_repair {
+                    self.suspects
+                        .get(tail)
+                        .is_some_and(|suspicion| suspicion.is_confirmed)
+                } else {
+                    usage.get_excess_bytes() > 0
+                }
             })
             .map(|(tail, usage)| (*tail, usage.live_bytes))
     }

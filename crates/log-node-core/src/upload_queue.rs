@@ -218,7 +218,9 @@ impl UploadQueue {
         self.advance_integral(now);
         let window_bytes = if has_failed {
             self.failure_count = self.failure_count.saturating_add(1);
-            (self.window_bytes.min(self.active_bytes)).saturating_sub(upload.byte_count)
+            self.window_bytes
+                .min(self.active_bytes)
+                .saturating_sub(upload.byte_count)
         } else {
             (self.failure_count, self.success_expiry) = (0, now + SUCCESS_VALIDITY);
             let duration = now - upload.start_time;
@@ -266,7 +268,9 @@ impl UploadQueue {
         self.limit_expiry = now + self.mean_duration;
         // By Little's law. An upload that is overdue lowers the rate before it has finished.
         let min_duration = self.mean_duration.max(Duration::from_millis(1));
-        let queue_bytes: u64 = (self.active.values())
+        let queue_bytes: u64 = self
+            .active
+            .values()
             .map(|upload| {
                 let duration = min_duration.max(now - upload.start_time);
                 (upload.byte_count as f64 * MAX_QUEUE_DURATION.div_duration_f64(duration)) as u64
@@ -284,7 +288,11 @@ impl UploadQueue {
         let total_bytes = self.active_bytes + verifying_bytes + queue_bytes.min(measured_bytes);
         self.limit = Some(UploadLimit {
             backlog_bytes: compute_fair_limit(total_bytes, backlogs),
-            upload_millis: (self.mean_duration.as_millis().try_into()).unwrap_or(u32::MAX),
+            upload_millis: self
+                .mean_duration
+                .as_millis()
+                .try_into()
+                .unwrap_or(u32::MAX),
         });
     }
 
@@ -304,7 +312,8 @@ impl UploadQueue {
         }
         let needed_bytes = if self.waiting.is_empty() {
             // A window that is not in use is no evidence of what the store can take now.
-            (self.window_bytes).min(initial_bytes.max(2 * self.active_bytes))
+            self.window_bytes
+                .min(initial_bytes.max(2 * self.active_bytes))
         } else {
             self.window_bytes + upload.byte_count
         };

@@ -137,7 +137,7 @@ impl Samples {
                 status: GroupStatus {
                     is_verified: self.get_flag(0),
                     exclusion: state.exclusion,
-                    takeover: state.takeover,
+                    state_transfer: state.takeover,
                 },
                 difference,
             }))

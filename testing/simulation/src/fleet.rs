@@ -142,7 +142,7 @@ impl Simulation {
 
     /// Sends every replica the request of `timeline repair --end-lsn`.
     pub fn repair_timeline(&mut self, timeline: TimelineId, end_lsn: Lsn) {
-        self.send_administrator_request(timeline, RequestBody::ResetWitness(end_lsn));
+        self.send_administrator_request(timeline, RequestBody::ResetObservedCommit(end_lsn));
     }
 
     /// Sends `body` to every replica, with an administrator's certificate.

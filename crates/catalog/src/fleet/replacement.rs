@@ -19,7 +19,7 @@ use crate::{Catalog, Change};
 
 const MIN_TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 /// Longer than the pause that the default byte rate puts after the largest replica.
-const MAX_TAKEOVER_DELAY: Duration = Duration::from_secs(30);
+const MAX_STATE_TRANSFER_DELAY: Duration = Duration::from_secs(30);
 
 /// The parameters of a [`Replacer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -366,7 +366,7 @@ impl Replacer {
 
     fn is_turn_due(&self, now: Instant, catalog: &Catalog, rank: u32) -> bool {
         let timeout = self.settings.timeout;
-        let step = (timeout / 4).clamp(MIN_TAKEOVER_DELAY, MAX_TAKEOVER_DELAY);
+        let step = (timeout / 4).clamp(MIN_TAKEOVER_DELAY, MAX_STATE_TRANSFER_DELAY);
         let quiet_duration = (self.foreign_move_time).map_or(Duration::MAX, |time| now - time);
         let has_dead_node = !self.list_dead_nodes(now, catalog, step * rank).is_empty();
         // A coordinator that died may have left moves behind, for a node that has since returned.

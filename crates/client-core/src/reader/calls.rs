@@ -19,8 +19,8 @@ use crate::commit_bound::StateSample;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Query {
     GetState,
-    /// See [`RequestBody::ResetWitness`].
-    ResetWitness(Lsn),
+    /// See [`RequestBody::ResetObservedCommit`].
+    ResetObservedCommit(Lsn),
     /// See [`RequestBody::ReportLoss`].
     ReportLoss(Lsn),
     /// See [`RequestBody::AcceptDamage`].
@@ -196,7 +196,9 @@ impl Calls {
                     session.last_request_id += 1;
                     let body = match call.query {
                         Query::GetState => RequestBody::GetState,
-                        Query::ResetWitness(end_lsn) => RequestBody::ResetWitness(end_lsn),
+                        Query::ResetObservedCommit(end_lsn) => {
+                            RequestBody::ResetObservedCommit(end_lsn)
+                        }
                         Query::ReportLoss(lsn) => RequestBody::ReportLoss(lsn),
                         Query::AcceptDamage => RequestBody::AcceptDamage,
                         Query::Read { lsn, .. } => RequestBody::Read(Read {

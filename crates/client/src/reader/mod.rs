@@ -151,13 +151,13 @@ impl LogReader {
 
     /// Makes one replica forget that anything above `end_lsn` was called committed. It needs an
     /// administrator's certificate, and every member's log must end at or below `end_lsn`.
-    pub async fn reset_witness(
+    pub async fn reset_observed_commit(
         &self,
         node: NodeId,
         timeline: TimelineId,
         end_lsn: Lsn,
     ) -> Result<ReplicaState, ReplicaError> {
-        let query = Query::ResetWitness(end_lsn);
+        let query = Query::ResetObservedCommit(end_lsn);
         Ok(self.query_state(node, timeline, query).await?.state)
     }
 

@@ -76,7 +76,7 @@ pub enum RequestBody {
     /// Ignored. A client of version 0.5.0 relays it from a replica of that version during an upgrade.
     Forwarded(Bytes),
     /// An administrator declares that nothing above this LSN was committed. Answered like `GetState`.
-    ResetWitness(Lsn),
+    ResetObservedCommit(Lsn),
     /// A removed node has committed bytes up to this LSN that the log lacks. Answered like `GetState`.
     ReportLoss(Lsn),
     /// An administrator lets a damaged replica do without a member whose disk is declared lost.
@@ -215,9 +215,10 @@ impl RequestBody {
             Self::Reserve(reserve) => RequestTag::Write(reserve.term),
             Self::Subscribe(subscribe) => RequestTag::Stream(subscribe.epoch),
             Self::Read(read) => RequestTag::Read(read.request_id),
-            Self::GetState | Self::ResetWitness(_) | Self::ReportLoss(_) | Self::AcceptDamage => {
-                RequestTag::GetState
-            }
+            Self::GetState
+            | Self::ResetObservedCommit(_)
+            | Self::ReportLoss(_)
+            | Self::AcceptDamage => RequestTag::GetState,
             Self::Fetch(_) => RequestTag::Fetch,
             Self::Unsubscribe(_)
             | Self::Credit(_)

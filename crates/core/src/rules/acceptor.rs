@@ -159,7 +159,10 @@ impl Acceptor {
     /// is not copied: its opening may have failed, and would then fence a later writer.
     pub fn copy_promises(&mut self, peer: &ReplicaState) {
         let term = peer.opened_term;
-        let writer = (peer.writer_promise.writer).filter(|_| term == peer.writer_promise.term);
+        let writer = peer
+            .writer_promise
+            .writer
+            .filter(|_| term == peer.writer_promise.term);
         self.raise_promises(peer.promise.term, TermPromise { term, writer });
         self.opened_term = self.opened_term.max(term);
     }
@@ -177,7 +180,10 @@ impl Acceptor {
             && (term.next()..=peer.promise.term).contains(&self.writer_promise.term)
             && peer.promise != self.writer_promise
         {
-            let writer = (peer.writer_promise.writer).filter(|_| term == peer.writer_promise.term);
+            let writer = peer
+                .writer_promise
+                .writer
+                .filter(|_| term == peer.writer_promise.term);
             self.writer_promise = TermPromise { term, writer };
         }
     }

@@ -1,14 +1,14 @@
 //! How all hibernating replicas with the same members reconcile and take over at once.
 //!
 //! The group acts as one replica with an empty log, under the rules of [`Reconciliation`] and
-//! [`Takeover`]. A comparison with a peer wakes each replica that the peer does not hold hibernating
+//! [`PeerStateTransfer`]. A comparison with a peer wakes each replica that the peer does not hold hibernating
 //! in the same state. For every replica that is left, the peer's answer would have changed nothing
 //! but its status, so one answer for the group replaces them all.
 //!
 //! Invariant: the group's status holds for each of its replicas. The caller stores that a replica has
 //! joined or left no later than the group's next status.
 
-use super::{Acceptor, Exclusion, Reconciliation, Takeover, UnverifiedCause};
+use super::{Acceptor, Exclusion, PeerStateTransfer, Reconciliation, UnverifiedCause};
 use crate::protocol::ReplicaState;
 use crate::{Generation, Lsn, Membership, NodeId, TimelineId};
 
@@ -17,7 +17,7 @@ use crate::{Generation, Lsn, Membership, NodeId, TimelineId};
 pub struct Digest(pub u128);
 
 impl Digest {
-    /// Hashes everything that a reconciliation or a takeover copies from `state` or waits for.
+    /// Hashes everything that a reconciliation or a state transfer copies from `state` or waits for.
     ///
     /// It omits to whom a term is promised: a copied promise names nobody, so replicas would differ
     /// forever. Nodes exchange digests, so a change of the input is a change of the protocol.
@@ -70,7 +70,7 @@ pub struct GroupStatus {
     /// See [`ReplicaState::exclusion`].
     pub exclusion: Option<Exclusion>,
     /// See [`ReplicaState::takeover`].
-    pub takeover: Option<Exclusion>,
+    pub state_transfer: Option<Exclusion>,
 }
 
 impl GroupStatus {
@@ -79,7 +79,9 @@ impl GroupStatus {
         Self {
             is_verified: self.is_verified && other.is_verified,
             exclusion: self.exclusion.filter(|_| self.exclusion == other.exclusion),
-            takeover: self.takeover.filter(|_| self.takeover == other.takeover),
+            state_transfer: self
+                .state_transfer
+                .filter(|_| self.state_transfer == other.state_transfer),
         }
     }
 
@@ -87,7 +89,7 @@ impl GroupStatus {
         let mut state = ReplicaState {
             membership_version: membership.version,
             exclusion: self.exclusion,
-            takeover: self.takeover,
+            takeover: self.state_transfer,
             ..ReplicaState::default()
         };
         state.progress.is_verified = self.is_verified;
@@ -99,7 +101,7 @@ impl GroupStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Comparison {
     /// The exclusion that this node saw at the start, unless a replica has since joined without that
-    /// takeover. Such a replica may be in a range that has already been compared.
+    /// state transfer. Such a replica may be in a range that has already been compared.
     exclusion: Option<Exclusion>,
     /// What all of the peer's answers have stated.
     peer_status: Option<GroupStatus>,
@@ -111,18 +113,18 @@ pub struct ReplicaGroup {
     node: NodeId,
     membership: Membership,
     reconciliation: Option<Box<Reconciliation>>,
-    takeover: Option<Exclusion>,
+    state_transfer: Option<Exclusion>,
     comparisons: [Option<Comparison>; 3],
 }
 
 impl ReplicaGroup {
-    /// Creates a verified group with the `takeover` of its first replica, or the stored one.
-    pub fn new(node: NodeId, members: [NodeId; 3], takeover: Option<Exclusion>) -> Self {
+    /// Creates a verified group with the `state_transfer` of its first replica, or the stored one.
+    pub fn new(node: NodeId, members: [NodeId; 3], state_transfer: Option<Exclusion>) -> Self {
         Self {
             node,
             membership: Membership::new(members),
             reconciliation: None,
-            takeover,
+            state_transfer,
             comparisons: [None; 3],
         }
     }
@@ -137,9 +139,9 @@ impl ReplicaGroup {
         Some(self.reconciliation.as_ref()?.cause)
     }
 
-    /// Returns the takeover that every replica has completed. The caller stores it.
-    pub fn get_takeover(&self) -> Option<Exclusion> {
-        self.takeover
+    /// Returns the state transfer that every replica has completed. The caller stores it.
+    pub fn get_state_transfer(&self) -> Option<Exclusion> {
+        self.state_transfer
     }
 
     /// Marks the group unverified at a start, because the disk may be old.
@@ -150,12 +152,12 @@ impl ReplicaGroup {
         self.comparisons = [None; 3];
     }
 
-    /// Adds a verified replica that has completed `takeover`. The group forgets any other takeover,
-    /// so the caller adds no replica whose takeover is due.
-    pub fn add_replica(&mut self, takeover: Option<Exclusion>) {
+    /// Adds a verified replica that has completed `state_transfer`. The group forgets any other state transfer,
+    /// so the caller adds no replica whose state transfer is due.
+    pub fn add_replica(&mut self, state_transfer: Option<Exclusion>) {
         let is_missing =
-            |own: &mut Exclusion| takeover.is_none_or(|other| !own.has_same_epoch(other));
-        self.takeover.take_if(is_missing);
+            |own: &mut Exclusion| state_transfer.is_none_or(|other| !own.has_same_epoch(other));
+        self.state_transfer.take_if(is_missing);
         for comparison in self.comparisons.iter_mut().flatten() {
             comparison.exclusion.take_if(is_missing);
         }
@@ -224,10 +226,10 @@ impl ReplicaGroup {
         self.reconciliation
             .take_if(|reconciliation| reconciliation.has_enough_answers());
         if let Some(exclusion) = exclusion.filter(|_| self.reconciliation.is_none()) {
-            let mut takeover = Takeover::new(self.takeover);
-            takeover.record_answer(self.node, exclusion, peer, &state);
-            takeover.try_complete(&Acceptor::new(Lsn(0)));
-            self.takeover = takeover.completed;
+            let mut state_transfer = PeerStateTransfer::new(self.state_transfer);
+            state_transfer.record_answer(self.node, exclusion, peer, &state);
+            state_transfer.try_complete(&Acceptor::new(Lsn(0)));
+            self.state_transfer = state_transfer.completed;
         }
     }
 }

@@ -18,7 +18,7 @@ pub use disk_budget::{
     compute_min_offload_bytes, compute_quiet_allowance, compute_reconciliation_allowance,
     compute_retention_allowance, compute_uncommitted_allowance, is_within_fair_share,
 };
-pub use exclusion::{Exclusion, Takeover};
+pub use exclusion::{Exclusion, PeerStateTransfer};
 pub use group::{Digest, GroupStatus, ReplicaGroup};
 pub use lease::{HolderStatus, LeaseGrantor};
 pub use readmission::Readmission;

@@ -7,7 +7,7 @@ use crate::{Generation, Membership, NodeId};
 /// What a returning node knows about who has stored the generation that ends its exclusion.
 ///
 /// Until then a peer may be verified without this node's answer, on the strength of a
-/// [`super::Takeover`]. The catalog suffices: a peer that starts later reads the new generation
+/// [`super::PeerStateTransfer`]. The catalog suffices: a peer that starts later reads the new generation
 /// there, and this node has read the generation of every peer that started earlier. Without the
 /// catalog, every peer must have stored it, because any one of them may lose its disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -32,7 +32,8 @@ impl Readmission {
         stored: Generation,
     ) {
         let peer_disk = peer_generation.get_disk_generation();
-        (self.confirmations).insert(peer, Confirmation { peer_disk, stored });
+        self.confirmations
+            .insert(peer, Confirmation { peer_disk, stored });
     }
 
     /// Returns whether the disk of `peer` at `peer_generation` has confirmed that it holds `stored`.

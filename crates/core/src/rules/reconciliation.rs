@@ -26,7 +26,7 @@ struct Answer {
     position: LogPosition,
     witnessed_lsn: Lsn,
     /// The term that the peer followed when it reported `witnessed_lsn`.
-    witnessed_term: Term,
+    observed_commit_term: Term,
     writer_promise: TermPromise,
     is_verified: bool,
 }
@@ -44,7 +44,7 @@ pub struct Reconciliation {
     membership: Membership,
     answers: [Option<Answer>; Membership::MAX_NODE_COUNT],
     /// The one peer whose answer is not needed.
-    excused: Option<NodeId>,
+    skipped_member: Option<NodeId>,
     /// The disk has every vote of this replica that an absent member has also given.
     has_unanimous_votes: bool,
 }
@@ -57,7 +57,7 @@ impl Reconciliation {
             node,
             membership,
             answers: Default::default(),
-            excused: None,
+            skipped_member: None,
             has_unanimous_votes: false,
         }
     }
@@ -79,22 +79,27 @@ impl Reconciliation {
     ///
     /// The partner need not be verified. At most one disk is lost: if it is the partner's, this
     /// replica lacks nothing.
-    pub fn record_takeover(&mut self, exclusion: Exclusion, peer: NodeId, state: &ReplicaState) {
+    pub fn record_state_transfer(
+        &mut self,
+        exclusion: Exclusion,
+        peer: NodeId,
+        state: &ReplicaState,
+    ) {
         if peer == exclusion.partner && state.takeover == Some(exclusion.to_partner_view(self.node))
         {
             self.skip_member(exclusion.node, peer, state);
         }
     }
 
-    /// Does without the excluded member if this undamaged disk has completed its `own_takeover`.
+    /// Does without the excluded member if this undamaged disk has completed its `own_state_transfer`.
     /// `exclusion` comes from generations that include those of `peer` at its answer `state`.
     ///
     /// Even an old copy then postdates the replica's last quorum with that member, so it lacks only
     /// what the partner has. If the partner's disk is lost instead, this one lacks nothing.
-    pub fn record_own_takeover(
+    pub fn record_own_state_transfer(
         &mut self,
         exclusion: Exclusion,
-        own_takeover: Option<Exclusion>,
+        own_state_transfer: Option<Exclusion>,
         peer: NodeId,
         state: &ReplicaState,
     ) {
@@ -102,14 +107,14 @@ impl Reconciliation {
             self.cause,
             UnverifiedCause::Rebooted | UnverifiedCause::Torn
         ) && peer == exclusion.partner
-            && own_takeover == Some(exclusion)
+            && own_state_transfer == Some(exclusion)
         {
             self.has_unanimous_votes = true;
             self.skip_member(exclusion.node, peer, state);
         }
     }
 
-    /// Does without the partner of `peer` if this replica was the excluded one, and the takeover in
+    /// Does without the partner of `peer` if this replica was the excluded one, and the state transfer in
     /// `state` extends to its `disk_generation`. No earlier disk has then returned, so `peer` has
     /// everything that they did with that partner.
     pub fn record_own_exclusion(
@@ -118,25 +123,25 @@ impl Reconciliation {
         peer: NodeId,
         state: &ReplicaState,
     ) {
-        if let Some(takeover) = state.takeover
-            && takeover.node == self.node
-            && takeover.generation.get_disk_generation() == disk_generation
-            && self.excused.is_none()
+        if let Some(state_transfer) = state.takeover
+            && state_transfer.node == self.node
+            && state_transfer.generation.get_disk_generation() == disk_generation
+            && self.skipped_member.is_none()
             && [self.node, peer]
                 .iter()
                 .all(|node| self.membership.members.contains(node))
         {
-            self.skip_member(takeover.partner, peer, state);
+            self.skip_member(state_transfer.partner, peer, state);
         }
     }
 
     fn skip_member(&mut self, skipped: NodeId, peer: NodeId, state: &ReplicaState) {
-        if self.excused != Some(skipped)
+        if self.skipped_member != Some(skipped)
             && state.membership_version >= self.membership.version
             && let Some(index) = self.membership.find_index(peer)
         {
-            self.excused = Some(skipped);
-            // An earlier answer may predate the takeover.
+            self.skipped_member = Some(skipped);
+            // An earlier answer may predate the state transfer.
             if let Some(answer) = &mut self.answers[index] {
                 answer.position = state.get_position();
             }
@@ -146,9 +151,9 @@ impl Reconciliation {
     /// Does without `peer`, whose disk the operator has declared lost, unless this replica's own
     /// disk is known to be damaged. That is safe whatever `peer` does, provided that this disk is
     /// no old copy.
-    pub fn excuse_lost_member(&mut self, peer: NodeId) {
+    pub fn skip_lost_member(&mut self, peer: NodeId) {
         if self.cause == UnverifiedCause::Rebooted {
-            self.excused.get_or_insert(peer);
+            self.skipped_member.get_or_insert(peer);
             self.has_unanimous_votes = true;
         }
     }
@@ -158,7 +163,9 @@ impl Reconciliation {
     /// A lower position replaces the peer's earlier answer, whose log may no longer exist anywhere.
     /// That is as safe as a restart, after which this answer would be the first.
     pub fn record_answer(&mut self, peer: NodeId, state: &ReplicaState) {
-        let Some(index) = (self.membership.find_index(peer))
+        let Some(index) = self
+            .membership
+            .find_index(peer)
             .filter(|_| state.membership_version >= self.membership.version)
         else {
             return;
@@ -168,7 +175,7 @@ impl Reconciliation {
         let answer = self.answers[index].get_or_insert(Answer {
             position,
             witnessed_lsn: Lsn(0),
-            witnessed_term: Term(0),
+            observed_commit_term: Term(0),
             writer_promise: state.writer_promise,
             is_verified,
         });
@@ -180,11 +187,11 @@ impl Reconciliation {
         }
         // A later election has refuted what the peer only had a writer's word for.
         let is_refuted = is_verified
-            && position.last_log_term > answer.witnessed_term
+            && position.last_log_term > answer.observed_commit_term
             && state.witnessed_lsn < answer.witnessed_lsn;
         if is_refuted || ((is_first || is_replaced) && state.witnessed_lsn > answer.witnessed_lsn) {
             answer.witnessed_lsn = state.witnessed_lsn;
-            answer.witnessed_term = state.history.get_term();
+            answer.observed_commit_term = state.history.get_term();
         }
     }
 
@@ -195,12 +202,18 @@ impl Reconciliation {
 
     /// Returns whether a verified peer has answered.
     pub fn has_verified_answer(&self) -> bool {
-        (self.answers.iter().flatten()).any(|answer| answer.is_verified)
+        self.answers
+            .iter()
+            .flatten()
+            .any(|answer| answer.is_verified)
     }
 
     /// Returns whether a peer has answered only while it was unverified itself.
     pub fn has_unverified_answer(&self) -> bool {
-        (self.answers.iter().flatten()).any(|answer| !answer.is_verified)
+        self.answers
+            .iter()
+            .flatten()
+            .any(|answer| !answer.is_verified)
     }
 
     /// Returns whether the replica may switch to the log of `donor`. It moves to a lower elected
@@ -220,11 +233,11 @@ impl Reconciliation {
     /// Returns whether the replica is verified: it has reached the target, and its log covers
     /// everything that the peers had seen committed.
     pub fn is_complete(&self, acceptor: &Acceptor) -> bool {
-        self.has_reached_target(acceptor) && self.get_witnessed_lsn() <= acceptor.end_lsn
+        self.has_reached_target(acceptor) && self.get_observed_commit_lsn() <= acceptor.end_lsn
     }
 
     /// Returns the highest LSN that the answers so far call committed.
-    pub fn get_witnessed_lsn(&self) -> Lsn {
+    pub fn get_observed_commit_lsn(&self) -> Lsn {
         let answers = self.answers.iter().flatten();
         answers
             .map(|answer| answer.witnessed_lsn)
@@ -238,9 +251,14 @@ impl Reconciliation {
     /// If this disk is lost, no peer's is, so each has that promise. During a move, an unverified
     /// peer can lack it all the same.
     pub fn find_unanimous_promise(&self) -> Option<TermPromise> {
-        let answers = (self.answers.iter().flatten()).filter(|_| !self.has_unanimous_votes);
+        let answers = self
+            .answers
+            .iter()
+            .flatten()
+            .filter(|_| !self.has_unanimous_votes);
         let get_term = |answer: &&Answer| answer.writer_promise.term;
-        (answers.clone())
+        answers
+            .clone()
             .filter(|answer| answer.is_verified || self.membership.replacement.is_none())
             .min_by_key(get_term)
             .or(answers.max_by_key(get_term))
@@ -265,11 +283,9 @@ impl Reconciliation {
     /// on it may grant upload leases, even while its log is incomplete.
     pub fn has_enough_answers(&self) -> bool {
         // A lost quorum may have had any one peer as its other member.
-        if self
-            .membership
-            .iter_nodes()
-            .all(|peer| peer == self.node || Some(peer) == self.excused || self.has_answer(peer))
-        {
+        if self.membership.iter_nodes().all(|peer| {
+            peer == self.node || Some(peer) == self.skipped_member || self.has_answer(peer)
+        }) {
             return true;
         }
         // A joining node can do without one member, which may be dead. Two verified members
@@ -321,7 +337,7 @@ mod tests {
             assert_eq!(cause, expected);
             let mut reconciliation = Reconciliation::new(cause, node, membership);
             reconciliation.record_answer(peer, &state);
-            reconciliation.excuse_lost_member(lost);
+            reconciliation.skip_lost_member(lost);
             assert_eq!(reconciliation.has_enough_answers(), cause == Rebooted);
         }
     }
@@ -376,7 +392,7 @@ mod tests {
             state.history = state.history.start_term(Term(term), Lsn(100));
             (state.progress.flush_lsn, state.progress.is_verified) = (Lsn(100), is_verified);
             reconciliation.record_answer(peer, &state);
-            assert_eq!(reconciliation.get_witnessed_lsn(), Lsn(expected_lsn));
+            assert_eq!(reconciliation.get_observed_commit_lsn(), Lsn(expected_lsn));
         }
     }
 }

@@ -42,9 +42,10 @@ pub fn check_term(promised_term: Term, term: Term, is_recovery: bool) -> Result<
             )));
         }
     };
-    let max_step = match base_term < LARGE_STEP_TERM_LIMIT {
-        true => LARGE_TERM_STEP,
-        false => SMALL_TERM_STEP,
+    let max_step = if base_term < LARGE_STEP_TERM_LIMIT {
+        LARGE_TERM_STEP
+    } else {
+        SMALL_TERM_STEP
     };
     // A correct writer gets here after a faulty one has raised only another member's promise. Its
     // retry succeeds once this replica knows that promise.

@@ -83,9 +83,10 @@ impl BatchLimit {
         if write_start.is_some() && self.written_batch.is_none() {
             self.written_batch = Some(std::mem::take(&mut self.open_batch));
         }
-        let margin = match now < self.latency_expiry {
-            true => LATENCY_MARGIN,
-            false => THROUGHPUT_MARGIN,
+        let margin = if now < self.latency_expiry {
+            LATENCY_MARGIN
+        } else {
+            THROUGHPUT_MARGIN
         };
         let base_delay = self.base_delays[0].min(self.base_delays[1]);
         let duration = (base_delay / 2 + margin).max(write_duration / 3);
@@ -94,11 +95,12 @@ impl BatchLimit {
         let byte_count = disk.open_batch.byte_count;
         let recent_bytes = (disk.get_unsynced_bytes() - byte_count).max(self.last_bytes);
         let growth = (self.stall_timeout / 3).div_duration_f64(self.last_delay);
-        let max_bytes = match self.full_batch_count == PROBE_PERIOD_COUNT {
-            true => MIN_BATCH_BYTES,
-            false => ((recent_bytes.max(MIN_BATCH_BYTES) as f64 * growth) as u64)
+        let max_bytes = if self.full_batch_count == PROBE_PERIOD_COUNT {
+            MIN_BATCH_BYTES
+        } else {
+            ((recent_bytes.max(MIN_BATCH_BYTES) as f64 * growth) as u64)
                 .min(MAX_FIRST_BATCH_BYTES.max(2 * self.last_bytes))
-                .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES),
+                .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
         };
         let limit_bytes = (self.bytes_per_second * duration.as_secs_f64()) as u64;
         let batch = &mut self.open_batch;
@@ -108,14 +110,17 @@ impl BatchLimit {
     }
 
     pub(super) fn record_write(&mut self, byte_count: u64, delay: Duration) {
-        let batch =
-            (self.written_batch.take()).unwrap_or_else(|| std::mem::take(&mut self.open_batch));
+        let batch = self
+            .written_batch
+            .take()
+            .unwrap_or_else(|| std::mem::take(&mut self.open_batch));
         let is_small = batch.limit_bytes == MIN_BATCH_BYTES || byte_count <= MIN_BATCH_BYTES;
         // A batch that was sealed before any iteration, such as one of metadata, had no limit.
         let is_full = batch.is_full || (1..=byte_count).contains(&batch.limit_bytes);
-        self.full_batch_count = match is_small {
-            true => 0,
-            false => PROBE_PERIOD_COUNT.min(self.full_batch_count + u32::from(is_full)),
+        self.full_batch_count = if is_small {
+            0
+        } else {
+            PROBE_PERIOD_COUNT.min(self.full_batch_count + u32::from(is_full))
         };
         let rate = self.bytes_per_second;
         if is_small {
@@ -171,7 +176,9 @@ mod tests {
             // The disk serves writes in order of arrival.
             let mut writes =
                 VecDeque::from_iter((0..node_count).map(|index| (index, Instant::ZERO)));
-            (nodes.iter_mut()).for_each(|(_, disk)| drop(disk.seal_batch(Instant::ZERO)));
+            nodes
+                .iter_mut()
+                .for_each(|(_, disk)| drop(disk.seal_batch(Instant::ZERO)));
             let (mut delays, mut total_bytes) = (Vec::new(), 0);
             let end_time = Instant::ZERO + Duration::from_secs(30);
             while let Some((index, now)) = writes.pop_front_if(|write| write.1 < end_time) {

@@ -67,7 +67,9 @@ impl ConsumerRates {
         &self,
         tenant_restriction: Option<TenantId>,
     ) -> Vec<ConsumerSpec> {
-        let specs = (self.signals.values())
+        let specs = self
+            .signals
+            .values()
             .filter(|(_, tenant, _)| {
                 tenant
                     .zip(tenant_restriction)

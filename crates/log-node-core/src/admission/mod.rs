@@ -281,7 +281,8 @@ impl AdmissionController {
     fn compute_budget(&mut self, now: Instant, disk: &DiskQueue) -> u64 {
         let rate_share = (1.0 - self.compaction_debt) / (1.0 - TOLERATED_DEBT);
         let rate = self.batch_limit.bytes_per_second * rate_share.powi(2);
-        (self.batch_limit.compute_free_bytes(now, disk))
+        self.batch_limit
+            .compute_free_bytes(now, disk)
             .min(refill_bytes(&mut self.compaction_tokens, now, rate))
             .min(ITERATION_COST)
     }

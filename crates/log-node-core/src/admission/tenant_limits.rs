@@ -59,7 +59,8 @@ impl TenantBuckets {
 
     /// Returns the tenants that are at their limits, with the messages of their refusals.
     pub(crate) fn list_limited_tenants(&self, now: Instant) -> FxHashMap<TenantId, String> {
-        (self.buckets.keys())
+        self.buckets
+            .keys()
             .filter_map(|&tenant| Some((tenant, self.find_refusal(now, tenant)?.to_string())))
             .collect()
     }
@@ -104,7 +105,10 @@ impl TenantBucket {
     ) -> Result<(), Refusal> {
         self.remove_expired_flows(now);
         self.queue.advance_time(self.queue.get_first());
-        let first_time = (self.queue.get_value_mut(timeline)).and_then(|times| times.first);
+        let first_time = self
+            .queue
+            .get_value_mut(timeline)
+            .and_then(|times| times.first);
         let wait_duration = first_time.map_or(Duration::ZERO, |time| now - time);
         let (burst, lead_bytes) = match uncommitted_bytes < SMALL_APPEND_BYTES {
             true => (QUIET_BURST_DURATION, 0),
@@ -120,7 +124,8 @@ impl TenantBucket {
             && self.refill_tokens(now, QUIET_BURST_DURATION) >= 0.0;
         if !may_overdraw && self.refill_tokens(now, burst) < required_bytes as f64 {
             let (first, last) = (first_time.or(Some(now)), now);
-            (self.queue).enqueue_flow(timeline, session, RefusalTimes { first, last });
+            self.queue
+                .enqueue_flow(timeline, session, RefusalTimes { first, last });
             return Err(self.build_refusal());
         }
         self.tokens.take_tokens(byte_count as f64);
@@ -147,7 +152,9 @@ impl TenantBucket {
     /// All waiting timelines are served within two seconds, so that none reaches its writer's timeout.
     pub(crate) fn get_max_reservation(&self, session: SessionId, first_bytes: u64) -> u64 {
         let share_bytes = self.queue.compute_share(session, self.bytes_per_second);
-        let min_bytes = (self.bytes_per_second.div_ceil(RESERVATION_DIVISOR))
+        let min_bytes = self
+            .bytes_per_second
+            .div_ceil(RESERVATION_DIVISOR)
             .min(share_bytes.max(MIN_SHARED_RESERVATION_BYTES));
         first_bytes.clamp(min_bytes, 2 * min_bytes)
     }
@@ -158,7 +165,9 @@ impl TenantBucket {
         if is_sweep_due {
             self.sweep_time = now;
         }
-        let timelines: Vec<_> = (self.queue.iter_after(None))
+        let timelines: Vec<_> = self
+            .queue
+            .iter_after(None)
             .take_while(|(_, times)| is_sweep_due || times.is_expired(now))
             .filter_map(|((_, timeline), times)| times.is_expired(now).then_some(timeline))
             .collect();
@@ -207,7 +216,8 @@ mod tests {
     fn request_bytes(bucket: &mut TenantBucket, millis: u64, id: u128, byte_count: u64) -> u64 {
         let now = Instant::ZERO + Duration::from_millis(millis);
         let flow = (SessionId(0), id.into());
-        (bucket.take_bytes(now, flow, byte_count, byte_count, byte_count))
+        bucket
+            .take_bytes(now, flow, byte_count, byte_count, byte_count)
             .map_or(0, |()| byte_count)
     }
 

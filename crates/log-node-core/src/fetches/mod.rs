@@ -51,7 +51,8 @@ impl FetchQueue {
     }
 
     pub(super) fn start_urgent(&mut self, donor: NodeId, timeline: TimelineId, byte_count: u64) {
-        (self.urgent).start_transfer(timeline, byte_count, (donor, byte_count));
+        self.urgent
+            .start_transfer(timeline, byte_count, (donor, byte_count));
         *self.pending_bytes.entry(donor).or_default() += byte_count;
     }
 
@@ -67,7 +68,9 @@ impl FetchQueue {
         if self.active_deferred.len() >= MAX_DEFERRED_COUNT {
             return None;
         }
-        let mut later = (self.waiting_deferred).range((Excluded(self.last_deferred), Unbounded));
+        let mut later = self
+            .waiting_deferred
+            .range((Excluded(self.last_deferred), Unbounded));
         self.last_deferred = *later.next().or(self.waiting_deferred.first())?;
         self.waiting_deferred.remove(&self.last_deferred);
         Some(self.last_deferred.1)

@@ -110,7 +110,8 @@ impl LaggingNode {
             responses.push(Response::Reply { timeline, body });
             total_bytes += byte_count;
         }
-        (self.node).handle_link_event(NOW, peer, LinkEvent::Responses(responses));
+        self.node
+            .handle_link_event(NOW, peer, LinkEvent::Responses(responses));
         self.collect_fetches();
         total_bytes
     }
@@ -155,7 +156,9 @@ fn quiet_replicas_catch_up_from_one_peer_at_a_time_as_fast_as_it_replies() {
 fn deferred_fetches_become_urgent_when_a_peer_fails() {
     let timeline_count = 3 * MAX_DEFERRED_COUNT;
     let mut lagging = LaggingNode::start(timeline_count, 100);
-    (lagging.node).handle_link_event(NOW, PEERS[0], LinkEvent::Closed);
+    lagging
+        .node
+        .handle_link_event(NOW, PEERS[0], LinkEvent::Closed);
     lagging.run_sweeps();
     assert_eq!(lagging.count_unanswered()[1], timeline_count);
 }
@@ -166,7 +169,7 @@ fn fetches_that_are_lost_with_a_session_are_repeated_without_a_timeout() {
     let mut lagging = LaggingNode::start(timeline_count, 1 << 20);
     lagging.unanswered.remove(&PEERS[0]).unwrap();
     for event in [LinkEvent::Closed, LinkEvent::Opened] {
-        (lagging.node).handle_link_event(NOW, PEERS[0], event);
+        lagging.node.handle_link_event(NOW, PEERS[0], event);
     }
     lagging.collect_fetches();
     assert_eq!(
@@ -176,20 +179,26 @@ fn fetches_that_are_lost_with_a_session_are_repeated_without_a_timeout() {
 }
 
 #[test]
-fn all_takeovers_start_in_time_although_none_is_answered() {
+fn all_state_transfers_start_in_time_although_none_is_answered() {
     let timeline_count = 1000;
     let mut lagging = LaggingNode::start(timeline_count, 0);
     while let Some(&peer) = lagging.unanswered.keys().next() {
         lagging.answer_fetches(peer);
     }
     let [partner, absent] = PEERS;
-    (lagging.node).handle_link_event(NOW, absent, LinkEvent::Closed);
+    lagging
+        .node
+        .handle_link_event(NOW, absent, LinkEvent::Closed);
     let exclusion = Response::Generations(vec![(absent, Generation(1).to_excluded())]);
-    (lagging.node).handle_link_event(NOW, partner, LinkEvent::Responses(vec![exclusion]));
+    lagging
+        .node
+        .handle_link_event(NOW, partner, LinkEvent::Responses(vec![exclusion]));
     lagging.run_sweeps();
     assert_eq!(lagging.count_unanswered(), [0, 0]);
     for tick in 1..=12 {
-        (lagging.node).handle_tick(NOW + TICK_INTERVAL * tick, DISK_USAGE);
+        lagging
+            .node
+            .handle_tick(NOW + TICK_INTERVAL * tick, DISK_USAGE);
     }
     lagging.collect_fetches();
     assert_eq!(lagging.count_unanswered(), [timeline_count, 0]);

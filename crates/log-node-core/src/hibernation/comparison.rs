@@ -16,13 +16,13 @@ use walbroker_core::{Instant, NodeId, TimelineId};
 use super::table::{Group, GroupKey};
 use crate::context::Context;
 use crate::disk_queue::Output;
-use crate::replica::excuse_absent_member;
+use crate::replica::skip_absent_member;
 use crate::{LogNode, SessionId};
 
 /// Far above the time for which a comparison keeps replicas awake, or those would wake each other
 /// without end.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
-/// Applies while the group is unverified or its takeover is due.
+/// Applies while the group is unverified or its state transfer is due.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer discards the requests of a superseded session without an answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,25 +68,26 @@ impl Group {
         GroupStatus {
             is_verified: self.status.get_unverified_cause().is_none(),
             exclusion: context.find_exclusion(self.status.get_membership()),
-            takeover: self
+            state_transfer: self
                 .status
-                .get_takeover()
-                .map(|takeover| context.exclusion.extend_takeover(takeover)),
+                .get_state_transfer()
+                .map(|state_transfer| context.exclusion.extend_state_transfer(state_transfer)),
         }
     }
 
     fn start_due_comparisons(&mut self, context: &mut Context) {
         let status = self.build_status(context);
-        let due_takeover = status
+        let due_state_transfer = status
             .exclusion
-            .filter(|_| status.exclusion != status.takeover);
+            .filter(|_| status.exclusion != status.state_transfer);
         for index in 0..self.comparisons.len() {
             let comparison = &mut self.comparisons[index];
             let peer = comparison.peer;
             let is_due = comparison.last_time.is_none_or(|time| {
                 if comparison.active.is_some() {
                     context.now - time >= ANSWER_TIMEOUT
-                } else if !status.is_verified || due_takeover.is_some_and(|due| due.partner == peer)
+                } else if !status.is_verified
+                    || due_state_transfer.is_some_and(|due| due.partner == peer)
                 {
                     context.now - time >= RETRY_INTERVAL
                 } else {
@@ -165,13 +166,23 @@ impl Group {
         self.update_status(context, |group, context| {
             let membership = *group.get_membership();
             group.finish_comparison(peer, |reconciliation, state| {
-                let takeover = before.takeover;
-                excuse_absent_member(reconciliation, context, membership, takeover, peer, state)
+                let state_transfer = before.state_transfer;
+                skip_absent_member(
+                    reconciliation,
+                    context,
+                    membership,
+                    state_transfer,
+                    peer,
+                    state,
+                )
             })
         });
         let after = self.build_status(context);
         mark_branch("group_verified", after.is_verified && !before.is_verified);
-        mark_branch("group_taken_over", after.takeover != before.takeover);
+        mark_branch(
+            "group_taken_over",
+            after.state_transfer != before.state_transfer,
+        );
         mark_branch(
             "group_verified_beside_exclusion",
             after.is_verified && !before.is_verified && after.exclusion.is_some(),

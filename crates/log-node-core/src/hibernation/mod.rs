@@ -43,7 +43,7 @@ impl LogNode {
         let Some(delay) = self.context.get_hibernation_delay() else {
             return;
         };
-        let idle_replicas = self.replicas.iter_settled(slice).filter(|replica| {
+        let idle_replicas = self.replicas.iter_quiescent(slice).filter(|replica| {
             replica.may_hibernate(&self.context, delay)
                 && !(has_pressure && replica.get_retained_bytes() > 0)
         });

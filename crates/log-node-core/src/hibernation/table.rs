@@ -80,14 +80,14 @@ pub(super) struct Group {
 impl Group {
     /// Returns `None` for the status that a group without stored metadata has.
     pub(super) fn to_metadata(&self) -> Option<GroupMetadata> {
-        let (unverified_cause, takeover) = (
+        let (unverified_cause, state_transfer) = (
             self.status.get_unverified_cause(),
-            self.status.get_takeover(),
+            self.status.get_state_transfer(),
         );
-        (unverified_cause.is_some() || takeover.is_some()).then_some(GroupMetadata {
+        (unverified_cause.is_some() || state_transfer.is_some()).then_some(GroupMetadata {
             members: self.status.get_membership().members,
             unverified_cause,
-            takeover,
+            state_transfer,
         })
     }
 
@@ -184,12 +184,12 @@ impl HibernationTable {
         metadata: &ReplicaMetadata,
         record: Record,
     ) {
-        let takeover = metadata.takeover;
-        let group = self.insert_record(context, metadata, record, takeover);
-        if group.records.get_count() == 1 && takeover.is_some() {
+        let state_transfer = metadata.state_transfer;
+        let group = self.insert_record(context, metadata, record, state_transfer);
+        if group.records.get_count() == 1 && state_transfer.is_some() {
             context.save_metadata();
         }
-        group.update_status(context, |status, _| status.add_replica(takeover));
+        group.update_status(context, |status, _| status.add_replica(state_transfer));
     }
 
     /// Adds a replica that the disk holds as hibernating. [`Self::restore_groups`] follows.
@@ -205,7 +205,8 @@ impl HibernationTable {
     pub(crate) fn restore_groups(&mut self, context: &Context, stored_groups: &[GroupMetadata]) {
         for stored in stored_groups {
             if let Some(group) = self.groups.get_mut(&stored.members) {
-                group.status = ReplicaGroup::new(context.node, stored.members, stored.takeover);
+                group.status =
+                    ReplicaGroup::new(context.node, stored.members, stored.state_transfer);
                 if let Some(cause) = stored.unverified_cause {
                     group.status.mark_unverified(cause);
                 }
@@ -231,7 +232,10 @@ impl HibernationTable {
         self.retained_bytes -= record.get_retained_bytes();
         let mut metadata = record.decode_metadata();
         metadata.unverified_cause = group.find_replica_cause(context, &metadata);
-        metadata.takeover = group.status.get_takeover().or(metadata.takeover);
+        metadata.state_transfer = group
+            .status
+            .get_state_transfer()
+            .or(metadata.state_transfer);
         if group.records.get_count() == 0 {
             if group.to_metadata().is_some() {
                 context.save_metadata();
@@ -243,20 +247,20 @@ impl HibernationTable {
         Some((metadata, record))
     }
 
-    /// Creates a missing group with `takeover`.
+    /// Creates a missing group with `state_transfer`.
     fn insert_record(
         &mut self,
         context: &mut Context,
         metadata: &ReplicaMetadata,
         record: Record,
-        takeover: Option<Exclusion>,
+        state_transfer: Option<Exclusion>,
     ) -> &mut Group {
         let (timeline, mut key) = (metadata.spec.id, metadata.spec.membership.members);
         key.sort_unstable();
         self.keys.insert(timeline, key);
         self.retained_bytes += record.get_retained_bytes();
         let group = self.groups.entry(key).or_insert_with(|| {
-            let status = ReplicaGroup::new(context.node, key, takeover);
+            let status = ReplicaGroup::new(context.node, key, state_transfer);
             let membership = status.get_membership();
             context.exclusion.count_shared_timeline(membership, 1);
             context.connect_members(membership);

@@ -78,7 +78,7 @@ pub(crate) struct LegacyReplica {
     stream_claim: u64,
     extents: Vec<TailExtent>,
     /// Release 0.2.0 ends before this field.
-    takeover: Option<Exclusion>,
+    state_transfer: Option<Exclusion>,
     /// Release 0.4.0 ends before these three fields, and only release 0.5.0 uses their values.
     confirmed_lsn: Option<Lsn>,
     evidence: Option<(Lsn, Lsn, Term, NodeId)>,
@@ -105,7 +105,7 @@ impl From<&ReplicaMetadata> for LegacyReplica {
             witnessed_lsn: metadata.witnessed_lsn,
             stream_claim: metadata.stream_claim,
             extents: metadata.extents.clone(),
-            takeover: metadata.takeover,
+            state_transfer: metadata.state_transfer,
             confirmed_lsn: None,
             evidence: metadata.may_have_writer_claim.then(Default::default),
             uncompared_lsn: None,
@@ -138,7 +138,7 @@ impl From<LegacyReplica> for ReplicaMetadata {
             may_have_writer_claim: legacy.evidence.is_some(),
             stream_claim: legacy.stream_claim,
             extents: legacy.extents,
-            takeover: legacy.takeover,
+            state_transfer: legacy.state_transfer,
             hibernation_generation: None,
             withheld_range: legacy.withheld_range,
         }

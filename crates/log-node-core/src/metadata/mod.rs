@@ -47,7 +47,7 @@ pub(super) struct NodeMetadata {
     /// The exclusions of the last catalog that was applied in full. The disk holds every replica that
     /// this catalog shares with those nodes.
     pub(super) applied_exclusions: Vec<(NodeId, Generation)>,
-    /// The groups of hibernating replicas that are unverified or have a takeover.
+    /// The groups of hibernating replicas that are unverified or have a state transfer.
     pub(super) groups: Vec<GroupMetadata>,
 }
 
@@ -77,10 +77,10 @@ impl NodeMetadata {
 pub(super) struct GroupMetadata {
     pub(super) members: [NodeId; 3],
     pub(super) unverified_cause: Option<UnverifiedCause>,
-    pub(super) takeover: Option<Exclusion>,
+    pub(super) state_transfer: Option<Exclusion>,
 }
 
-define_message!(GroupMetadata { members = 1, unverified_cause = 2, takeover = 3 });
+define_message!(GroupMetadata { members = 1, unverified_cause = 2, state_transfer = 3 });
 
 /// The log bytes of `range` are at `offset` in a tail object.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -114,7 +114,7 @@ pub(super) struct ReplicaMetadata {
     pub(super) may_have_writer_claim: bool,
     pub(super) stream_claim: u64,
     pub(super) extents: Vec<TailExtent>,
-    pub(super) takeover: Option<Exclusion>,
+    pub(super) state_transfer: Option<Exclusion>,
     /// Committed bytes that are not served until they have matched the store.
     pub(super) withheld_range: Option<Range<Lsn>>,
     /// The node's disk generation when the replica began to hibernate, or `None` while it is awake.
@@ -132,7 +132,7 @@ define_message!(
         witnessed_lsn = 7,
         stream_claim = 8,
         extents = 9,
-        takeover = 10,
+        state_transfer = 10,
         withheld_range = 11,
         hibernation_generation = 12,
     }

@@ -49,7 +49,7 @@ fn build_replica_metadata(format_level: FormatLevel) -> ReplicaMetadata {
             offset: 25,
             range: Lsn(26)..Lsn(27),
         }],
-        takeover: Some(Exclusion {
+        state_transfer: Some(Exclusion {
             node: NodeId(28),
             generation: Generation(29),
             partner: NodeId(30),
@@ -63,7 +63,7 @@ fn build_node_metadata(format_level: FormatLevel) -> NodeMetadata {
     let group = GroupMetadata {
         members: [8, 9, 10].map(NodeId),
         unverified_cause: Some(UnverifiedCause::Torn),
-        takeover: build_replica_metadata(format_level).takeover,
+        state_transfer: build_replica_metadata(format_level).state_transfer,
     };
     NodeMetadata {
         format_level,
@@ -131,7 +131,7 @@ fn each_level_has_fixed_bytes() {
 #[test]
 fn fields_that_the_oldest_release_lacks_are_derived() {
     let mut expected = build_replica_metadata(FormatLevel::POSITIONAL);
-    (expected.takeover, expected.withheld_range) = (None, None);
+    (expected.state_transfer, expected.withheld_range) = (None, None);
     expected.acceptor.opened_term = Term(8);
     assert_eq!(
         decode_metadata(&[&[1], ID, POSITIONAL_FIELDS].concat()),

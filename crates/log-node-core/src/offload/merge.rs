@@ -36,7 +36,9 @@ fn select_merge_inputs(extents: &[TailExtent]) -> Option<&[TailExtent]> {
         return None;
     }
     let end_lsn = extents.last()?.range.end;
-    let spared_count = (extents.iter().take(MAX_SETTLED_EXTENT_COUNT / 2))
+    let spared_count = extents
+        .iter()
+        .take(MAX_SETTLED_EXTENT_COUNT / 2)
         .take_while(|extent| extent.get_byte_count() > end_lsn - extent.range.end)
         .count();
     Some(&extents[spared_count..extents.len().min(MAX_EXTENT_COUNT)])
@@ -58,7 +60,9 @@ impl LogNode {
         }
         let mut candidates = Vec::new();
         timelines.retain(|&timeline| {
-            let inputs = (self.replicas.get_replica(timeline))
+            let inputs = self
+                .replicas
+                .get_replica(timeline)
                 .and_then(|replica| select_merge_inputs(replica.get_extents()));
             candidates.extend(inputs.map(|inputs| (timeline, inputs)));
             inputs.is_some()

@@ -190,13 +190,16 @@ impl LogNode {
     fn start_offload(&mut self) {
         self.trim_stored_prefixes();
         let is_early = self.offloader.write_duration >= EARLY_OFFLOAD_DURATION;
-        let mut candidates: Vec<_> = (self.replicas.iter_replicas())
+        let mut candidates: Vec<_> = self
+            .replicas
+            .iter_replicas()
             .filter(|replica| replica.get_extents().len() < MAX_EXTENT_COUNT)
             .filter_map(|replica| {
                 let timeline = replica.spec.id;
                 let range = replica.get_offloadable_range(&self.context, is_early)?;
                 let range = self.offloader.pending.find_remainder(timeline, range)?;
-                (replica.is_offload_worthwhile(&self.context, range.end - range.start))
+                replica
+                    .is_offload_worthwhile(&self.context, range.end - range.start)
                     .then_some((timeline, range))
             })
             .collect();
@@ -254,7 +257,9 @@ impl LogNode {
                 break;
             }
         }
-        let mut extents: Vec<_> = (self.replicas.iter_replicas())
+        let mut extents: Vec<_> = self
+            .replicas
+            .iter_replicas()
             .flat_map(|replica| {
                 replica
                     .get_extents()
@@ -270,7 +275,9 @@ impl LogNode {
         }
         rewriter.is_active = true;
         extents.sort_by_key(|(_, extent)| extent.tail);
-        let ranges = (extents.into_iter().take(MAX_REWRITE_EXTENT_COUNT))
+        let ranges = extents
+            .into_iter()
+            .take(MAX_REWRITE_EXTENT_COUNT)
             .map(|(timeline, extent)| (timeline, extent.range.clone()))
             .collect();
         self.start_tail_write(TailSource::Objects, ranges);
@@ -296,7 +303,9 @@ impl LogNode {
                 break;
             }
         }
-        let extents: Vec<_> = (plans.iter().zip(offsets))
+        let extents: Vec<_> = plans
+            .iter()
+            .zip(offsets)
             .map(|(plan, offset)| {
                 let extent = TailExtent {
                     tail,
@@ -355,12 +364,9 @@ impl LogNode {
         match source {
             TailSource::Disk { is_progress } => {
                 for (timeline, extent) in &extents {
-                    (offloader.pending).finish_write(
-                        &mut self.context,
-                        *timeline,
-                        extent,
-                        is_stored,
-                    );
+                    offloader
+                        .pending
+                        .finish_write(&mut self.context, *timeline, extent, is_stored);
                     offloader.offloading_bytes -= extent.get_byte_count();
                 }
                 self.context
@@ -406,7 +412,9 @@ impl LogNode {
         if let Some(listing) = &listing {
             let mut usable_tails = select_usable_tails(listing);
             usable_tails.retain(|&tail| {
-                (tails.get_stored_bytes(tail)).is_some_and(|bytes| listing.has_payload(tail, bytes))
+                tails
+                    .get_stored_bytes(tail)
+                    .is_some_and(|bytes| listing.has_payload(tail, bytes))
             });
             tails.set_suspects(now, &expected_tails - &usable_tails);
         }

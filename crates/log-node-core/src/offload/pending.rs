@@ -41,10 +41,13 @@ impl PendingExtents {
     }
 
     pub(super) fn push_extent(&mut self, timeline: TimelineId, extent: TailExtent) {
-        (self.0.entry(timeline).or_default()).push_back(PendingExtent {
-            extent,
-            is_stored: false,
-        });
+        self.0
+            .entry(timeline)
+            .or_default()
+            .push_back(PendingExtent {
+                extent,
+                is_stored: false,
+            });
     }
 
     /// Records the result of the object of `extent`. A failure discards the later extents too.
@@ -93,7 +96,9 @@ impl LogNode {
     /// Gives the replica the prefix of `extent` that it can use now. Returns false if the rest waits.
     fn apply_extent(&mut self, timeline: TimelineId, extent: &mut TailExtent) -> bool {
         let context = &self.context;
-        let end_lsn = (self.replicas.get_replica(timeline))
+        let end_lsn = self
+            .replicas
+            .get_replica(timeline)
             .filter(|_| context.tails.get_state(context.now, extent.tail) == TailState::Stored)
             .and_then(|replica| replica.find_replaceable_lsn(context, &extent.range));
         let Some(end_lsn) = end_lsn else {

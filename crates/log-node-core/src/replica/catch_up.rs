@@ -7,7 +7,7 @@ use walbroker_core::rules::Reconciliation;
 use walbroker_core::{Lsn, NodeId, Term};
 
 use super::Replica;
-use super::takeover::excuse_absent_member;
+use super::state_transfer::skip_absent_member;
 use crate::catch_up::{CatchUp, Priority};
 use crate::context::Context;
 use crate::tail_table::TailState;
@@ -29,8 +29,10 @@ impl Replica {
             }
             Some(catch_up) if catch_up.is_deferred() && self.is_deferrable(context) => {}
             Some(catch_up) if !catch_up.is_deferred() && !catch_up.is_retry_due(context.now) => {}
-            None if !self.is_log_unsettled(context) && self.is_takeover_postponed(context) => {
-                self.request_review()
+            None if !self.needs_log_synchronization(context)
+                && self.is_state_transfer_postponed(context) =>
+            {
+                self.request_maintenance()
             }
             _ => self.request_catch_up(context),
         }
@@ -55,7 +57,9 @@ impl Replica {
     pub(crate) fn admit_fetch(&mut self, context: &mut Context, priority: Priority) {
         let peers: Vec<_> = self.iter_donors(context).collect();
         let catch_up = self.catch_up.as_mut();
-        let Some(donor) = catch_up.and_then(|it| it.select_donor(context, priority, &peers)) else {
+        let Some(donor) =
+            catch_up.and_then(|catch_up| catch_up.select_donor(context, priority, &peers))
+        else {
             return;
         };
         let (is_deferrable, fetch) = (
@@ -77,14 +81,16 @@ impl Replica {
         self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES
             && self.is_verified()
             && !self.uploader.has_backlog()
-            && self.acceptor.end_lsn < self.get_claimed_commit_lsn()
+            && self.acceptor.end_lsn < self.get_announced_commit_lsn()
             && self.iter_donors(context).count() >= 2
     }
 
     fn get_lag_bytes(&self) -> u64 {
-        let donor_end_lsn =
-            (self.catch_up.as_ref()).map_or(Lsn(0), |state| state.get_donor_end_lsn());
-        let known_lsn = self.witnessed.lsn.max(self.get_announced_lsn());
+        let donor_end_lsn = self
+            .catch_up
+            .as_ref()
+            .map_or(Lsn(0), |state| state.get_donor_end_lsn());
+        let known_lsn = self.observed_commit.lsn.max(self.get_announced_lsn());
         known_lsn.max(donor_end_lsn) - self.acceptor.end_lsn
     }
 
@@ -163,13 +169,13 @@ impl Replica {
             self.acknowledge_log(context);
         }
         self.complete_reconciliation(context);
-        self.advance_takeover(context, donor, &state);
+        self.advance_state_transfer(context, donor, &state);
         self.detect_log_loss(context, donor, &state);
         self.serve_committed(context);
         if let Some(catch_up) = self.get_fetch_from(donor) {
             catch_up.record_donor_end(state.progress.flush_lsn);
             self.finish_attempt(context, has_advanced);
-            if self.is_log_unsettled(context) && !is_contradicted {
+            if self.needs_log_synchronization(context) && !is_contradicted {
                 self.start_due_tail_recovery(context, &state);
             }
         }
@@ -218,26 +224,28 @@ impl Replica {
     }
 
     pub(crate) fn needs_catch_up(&self, context: &Context) -> bool {
-        self.is_log_unsettled(context) || self.find_due_takeover(context).is_some()
+        self.needs_log_synchronization(context) || self.find_due_state_transfer(context).is_some()
     }
 
-    fn is_log_unsettled(&self, context: &Context) -> bool {
+    fn needs_log_synchronization(&self, context: &Context) -> bool {
         let acceptor = &self.acceptor;
         // The replica's own vote counts as writer activity, which must not cancel its election.
-        let is_recovering = (self.catch_up.as_ref())
+        let is_recovering = self
+            .catch_up
+            .as_ref()
             .is_some_and(|catch_up| catch_up.is_recovering_tail(context.now));
         let is_abandoned = || is_recovering || self.get_writer_absence(context).is_some();
         !self.is_verified()
             || acceptor.end_lsn < self.get_announced_lsn()
-            || acceptor.commit_lsn < self.overdue.lsn
-            || acceptor.history.get_term() < self.overdue.term
+            || acceptor.commit_lsn < self.catch_up_target.lsn
+            || acceptor.history.get_term() < self.catch_up_target.term
             || ((acceptor.has_uncommitted_tail() || self.has_incomplete_seal()) && is_abandoned())
     }
 
     /// Returns whether the replica follows the log of `donor`. An unverified replica also takes
     /// over the donor's promises.
     fn accept_donor(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) -> bool {
-        let own_takeover = self.get_extended_takeover(context);
+        let own_state_transfer = self.get_extended_state_transfer(context);
         let Some(reconciliation) = &mut self.reconciliation else {
             return self.acceptor.accepts_donor(state);
         };
@@ -245,16 +253,16 @@ impl Replica {
         reconciliation.record_answer(
             donor,
             &ReplicaState {
-                witnessed_lsn: state.witnessed_lsn.max(self.witnessed.lsn),
+                witnessed_lsn: state.witnessed_lsn.max(self.observed_commit.lsn),
                 ..state.clone()
             },
         );
         let membership = self.spec.membership;
-        excuse_absent_member(
+        skip_absent_member(
             reconciliation,
             context,
             membership,
-            own_takeover,
+            own_state_transfer,
             donor,
             state,
         );
@@ -266,7 +274,10 @@ impl Replica {
         }
         let is_accepted = reconciliation.accepts_donor(&self.acceptor, state);
         if reconciliation.has_enough_answers() && !previous.has_enough_answers() {
-            let expiry = (self.catch_up.as_ref()).and_then(|state| state.get_peer_grant_expiry());
+            let expiry = self
+                .catch_up
+                .as_ref()
+                .and_then(|state| state.get_peer_grant_expiry());
             self.uploader.restart_grantor(context, expiry);
         }
         self.update_acceptor(context, |acceptor| acceptor.copy_promises(state));
@@ -277,7 +288,8 @@ impl Replica {
     /// have elected a later term.
     fn discard_refuted_answers(&mut self, context: &mut Context, state: &ReplicaState) {
         let is_refuted = self.reconciliation.as_ref().is_some_and(|reconciliation| {
-            reconciliation.get_witnessed_lsn() > state.progress.flush_lsn.max(self.witnessed.lsn)
+            reconciliation.get_observed_commit_lsn()
+                > state.progress.flush_lsn.max(self.observed_commit.lsn)
                 && state.progress.is_verified
                 && state.get_position().last_log_term > reconciliation.get_target().last_log_term
         });
@@ -319,9 +331,12 @@ impl Replica {
                 self.acceptor.raise_promises(promise.term, promise);
             }
             self.reconciliation = None;
-            self.request_review();
+            self.request_maintenance();
             self.clear_alarm(Alarm::LogLost);
-            let writer = (self.catch_up.as_mut()).and_then(|state| state.refused_writer.take());
+            let writer = self
+                .catch_up
+                .as_mut()
+                .and_then(|state| state.refused_writer.take());
             if let Some((session, term)) = writer {
                 let tag = RequestTag::Write(term);
                 context.send_refusal(session, self.spec.id, tag, Refusal::NotElected);
@@ -338,7 +353,7 @@ impl Replica {
         }
     }
 
-    /// Raises the alarm once every peer has shown that it lacks the witnessed bytes too, or has lost
+    /// Raises the alarm once every peer has shown that it lacks the observed bytes too, or has lost
     /// its disk too. A peer that does not answer may still have them.
     fn detect_log_loss(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) {
         let are_both_empty = self.is_empty_after_loss() && state.is_empty_after_loss;
@@ -349,7 +364,7 @@ impl Replica {
         // Verified peers hold every commit, so their answers may only repeat a writer's false claim.
         // Their next election refutes it, or raises their own alarm.
         let is_short = (reconciliation.has_unverified_answer()
-            || self.witnessed.lsn > self.acceptor.end_lsn)
+            || self.observed_commit.lsn > self.acceptor.end_lsn)
             && reconciliation.has_reached_target(&self.acceptor)
             && !reconciliation.is_complete(&self.acceptor)
             && state.get_position() <= self.acceptor.get_position();
@@ -366,7 +381,7 @@ impl Replica {
     fn finish_attempt(&mut self, context: &mut Context, has_advanced: bool) {
         let needs_other_answers = match &self.reconciliation {
             Some(reconciliation) => !reconciliation.has_enough_answers(),
-            None => self.find_due_takeover(context).is_some(),
+            None => self.find_due_state_transfer(context).is_some(),
         };
         let end_lsn = self.acceptor.end_lsn;
         if !self.needs_catch_up(context) {

@@ -1,6 +1,6 @@
 //! What a replica knows to be committed.
 //!
-//! `acceptor.commit_lsn` ends the committed bytes of this log, and never falls. `witnessed.lsn` is the
+//! `acceptor.commit_lsn` ends the committed bytes of this log, and never falls. `observed_commit.lsn` is the
 //! highest commit known anywhere, so a best log that ends below it has lost data.
 
 use std::time::Duration;
@@ -20,8 +20,8 @@ impl Replica {
     /// Learns that `term` was elected, and that `commit_lsn` was committed in it or earlier.
     pub(super) fn learn_commit(&mut self, term: Term, commit_lsn: Lsn) {
         let commit_lsn = self.acceptor.history.limit_commit(term, commit_lsn);
-        self.witnessed.term = self.witnessed.term.max(term);
-        self.witnessed.lsn = self.witnessed.lsn.max(commit_lsn);
+        self.observed_commit.term = self.observed_commit.term.max(term);
+        self.observed_commit.lsn = self.observed_commit.lsn.max(commit_lsn);
         self.acceptor.advance_commit(term, commit_lsn);
         if self.acceptor.history.as_slice().len() > 1 {
             self.acceptor.prune_history(self.find_history_lsn());
@@ -67,8 +67,8 @@ impl Replica {
 
     /// Learns that the log lacks committed bytes up to `lsn`, which a removed node holds.
     pub(crate) fn record_loss(&mut self, context: &mut Context, lsn: Lsn) {
-        self.witnessed.lsn = self.witnessed.lsn.max(lsn);
-        self.overdue.lsn = self.witnessed.lsn;
+        self.observed_commit.lsn = self.observed_commit.lsn.max(lsn);
+        self.catch_up_target.lsn = self.observed_commit.lsn;
         self.log.save_metadata(context);
         self.raise_alarm(context, Alarm::LogLost);
     }

@@ -25,7 +25,7 @@ const MISMATCH_RETRY_DELAY: Duration = Duration::from_secs(3);
 #[derive(Debug)]
 pub(super) struct SegmentComparisons {
     /// Every segment below it has matched, or was never held.
-    pub(super) matched_lsn: Lsn,
+    pub(super) store_compared_lsn: Lsn,
     pending: Option<Box<PendingComparisons>>,
 }
 
@@ -35,7 +35,7 @@ struct PendingComparisons {
     matched_segments: BTreeSet<SegmentIndex>,
     /// Every earlier segment has matched or is in flight.
     cursor: SegmentIndex,
-    /// The last outcome of the segment at `matched_lsn`, and when that segment alone is retried.
+    /// The last outcome of the segment at `store_compared_lsn`, and when that segment alone is retried.
     failure: Option<(UploadOutcome, Instant)>,
     is_queued: bool,
     /// The whole log is discarded once its committed segments have matched, whatever `uploaded_lsn` is.
@@ -47,7 +47,7 @@ impl SegmentComparisons {
         // A segment loses its extents only once it has matched.
         let lsn = log.get_retained_lsn().0;
         Self {
-            matched_lsn: Lsn(lsn
+            store_compared_lsn: Lsn(lsn
                 .checked_next_multiple_of(segment_size.to_bytes())
                 .unwrap_or(lsn)),
             pending: None,
@@ -68,19 +68,23 @@ impl SegmentComparisons {
 
 impl Replica {
     /// Returns the end of the segments that are uploaded, and have matched on this replica.
-    pub(super) fn get_matched_lsn(&self) -> Lsn {
+    pub(super) fn get_store_compared_lsn(&self) -> Lsn {
         self.comparisons
-            .matched_lsn
+            .store_compared_lsn
             .min(self.uploader.get_uploaded_lsn())
     }
 
     /// Returns whether the log holds a committed segment that has not matched.
     pub(crate) fn has_uncompared_segment(&self) -> bool {
-        self.comparisons.matched_lsn < self.spec.segment_size.round_down(self.acceptor.commit_lsn)
+        self.comparisons.store_compared_lsn
+            < self.spec.segment_size.round_down(self.acceptor.commit_lsn)
     }
 
     pub(super) fn precedes_discard(&self) -> bool {
-        (self.comparisons.pending.as_ref()).is_some_and(|pending| pending.precedes_discard)
+        self.comparisons
+            .pending
+            .as_ref()
+            .is_some_and(|pending| pending.precedes_discard)
     }
 
     /// Returns the end of the segments that are due for a comparison.
@@ -93,7 +97,7 @@ impl Replica {
     }
 
     pub(super) fn has_due_comparison(&self) -> bool {
-        self.comparisons.matched_lsn < self.get_comparison_end_lsn()
+        self.comparisons.store_compared_lsn < self.get_comparison_end_lsn()
     }
 
     /// Returns whether the whole log may be discarded. Otherwise it compares the remaining segments,
@@ -115,7 +119,7 @@ impl Replica {
         (self.comparisons.get_failure() == Some(UploadOutcome::Mismatch)).then(|| {
             self.spec
                 .segment_size
-                .get_index(self.comparisons.matched_lsn)
+                .get_index(self.comparisons.store_compared_lsn)
         })
     }
 
@@ -171,7 +175,7 @@ impl Replica {
         outcome: UploadOutcome,
     ) {
         let segment_size = self.spec.segment_size;
-        let mut next_segment = segment_size.get_index(self.comparisons.matched_lsn);
+        let mut next_segment = segment_size.get_index(self.comparisons.store_compared_lsn);
         // The result may precede a truncation, or be that of an earlier replica of the timeline.
         if segment < next_segment || segment >= segment_size.get_index(self.acceptor.commit_lsn) {
             return self.comparisons.rewind_cursor(segment);
@@ -188,14 +192,17 @@ impl Replica {
         while pending.matched_segments.remove(&next_segment) {
             (next_segment, pending.failure) = (next_segment.next(), None);
         }
-        self.comparisons.matched_lsn = segment_size.get_range(next_segment).start;
+        self.comparisons.store_compared_lsn = segment_size.get_range(next_segment).start;
         if !self.has_due_comparison() {
-            (self.comparisons.pending).take_if(|pending| pending.matched_segments.is_empty());
+            self.comparisons
+                .pending
+                .take_if(|pending| pending.matched_segments.is_empty());
             if self.catch_up.is_some() && self.acceptor.end_lsn < self.uploader.get_uploaded_lsn() {
                 self.request_catch_up(context);
             }
         }
-        self.log.release_extents(context, self.get_matched_lsn());
+        self.log
+            .release_extents(context, self.get_store_compared_lsn());
         self.clear_resolved_mismatch();
         self.trim_log(context);
     }
@@ -218,7 +225,7 @@ impl Replica {
         let segment_size = self.spec.segment_size;
         let end_lsn = self.get_readable_lsn().min(self.get_comparison_end_lsn());
         let [first_segment, end_segment] =
-            [self.comparisons.matched_lsn, end_lsn].map(|lsn| segment_size.get_index(lsn));
+            [self.comparisons.store_compared_lsn, end_lsn].map(|lsn| segment_size.get_index(lsn));
         if first_segment >= end_segment || !may_compare(context) {
             return None;
         }
@@ -229,7 +236,9 @@ impl Replica {
         };
         pending.cursor = pending.cursor.max(first_segment);
         while pending.matched_segments.contains(&pending.cursor)
-            || (context.comparisons).is_active(&(self.spec.id, pending.cursor))
+            || context
+                .comparisons
+                .is_active(&(self.spec.id, pending.cursor))
         {
             pending.cursor = pending.cursor.next();
         }

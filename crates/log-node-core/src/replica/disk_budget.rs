@@ -34,7 +34,9 @@ impl Replica {
         let is_large = |range: Range<Lsn>| range.end - range.start >= usage.budget_bytes / 32;
         usage.used_bytes > usage.budget_bytes / 16 * 9
             && !self.is_verified()
-            && (membership.replacement).is_some_and(|it| it.joining == context.node)
+            && membership
+                .replacement
+                .is_some_and(|replacement| replacement.joining == context.node)
             && context.offloads.is_advancing(context.now)
             && membership.has_quorum(|node| node != context.node && context.is_peer_alive(node))
             && self
@@ -67,7 +69,10 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let result = self.check_retention(context, byte_count);
         if let Err(Refusal::RetentionExceeded { .. }) = result {
-            (context.observations.refused_appends).insert(self.spec.id, (context.now, byte_count));
+            context
+                .observations
+                .refused_appends
+                .insert(self.spec.id, (context.now, byte_count));
         }
         result
     }
@@ -93,9 +98,9 @@ impl Replica {
             return Err(Refusal::Backpressure);
         }
         let complete_lsn = self.spec.segment_size.round_down(self.acceptor.commit_lsn);
-        let is_freed_by_upload = self.get_matched_lsn() <= self.get_released_lsn()
+        let is_freed_by_upload = self.get_store_compared_lsn() <= self.get_released_lsn()
             || (self.spec.is_postgres() && retained_bytes >= self.get_timeline_limit(context));
-        let blocker = if self.get_matched_lsn() < complete_lsn && is_freed_by_upload {
+        let blocker = if self.get_store_compared_lsn() < complete_lsn && is_freed_by_upload {
             TrimBlocker::Upload
         } else if self.get_released_lsn() < self.acceptor.commit_lsn {
             TrimBlocker::Checkpoint
@@ -117,7 +122,7 @@ impl Replica {
         lsn: Lsn,
         commit_lsn: Lsn,
     ) -> bool {
-        let tail_bytes = lsn - self.witnessed.lsn.max(commit_lsn);
+        let tail_bytes = lsn - self.observed_commit.lsn.max(commit_lsn);
         tail_bytes == 0
             || tail_bytes
                 <= compute_uncommitted_allowance(
@@ -129,7 +134,9 @@ impl Replica {
 
     /// Any member may have to copy the whole uncommitted tail for an election.
     fn find_min_budget_bytes(&self, context: &Context) -> u64 {
-        (self.spec.membership.iter_nodes())
+        self.spec
+            .membership
+            .iter_nodes()
             .filter(|&node| node != context.node)
             .map(|node| context.peers.get_details(node).disk_budget_bytes)
             .filter(|&budget_bytes| budget_bytes > 0)
@@ -144,7 +151,9 @@ impl Replica {
         } else {
             0
         };
-        (context.settings.timeline_retention_bytes)
+        context
+            .settings
+            .timeline_retention_bytes
             .max(2 * self.spec.segment_size.to_bytes())
             .saturating_add(exempt_bytes)
     }
@@ -178,7 +187,7 @@ impl Replica {
     /// while its next byte is known to be committed.
     fn get_missing_tail_bytes(&self) -> u64 {
         let target_lsn = match &self.reconciliation {
-            _ if self.acceptor.end_lsn < self.get_claimed_commit_lsn() => return 0,
+            _ if self.acceptor.end_lsn < self.get_announced_commit_lsn() => return 0,
             Some(reconciliation) => reconciliation.get_target().end_lsn,
             None => self.acceptor.history.get_adopted_lsn(),
         };

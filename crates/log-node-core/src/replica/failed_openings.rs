@@ -8,7 +8,7 @@ use crate::context::Context;
 
 impl Replica {
     /// During a move, an opening of the next membership version needs no vote of one member.
-    pub(super) fn review_writer_promise(&mut self, context: &mut Context, state: &ReplicaState) {
+    pub(super) fn evaluate_writer_promise(&mut self, context: &mut Context, state: &ReplicaState) {
         let membership = &self.spec.membership;
         if membership.replacement.is_none() && state.membership_version == membership.version {
             self.update_acceptor(context, |acceptor| acceptor.withdraw_writer_promise(state));
@@ -16,7 +16,7 @@ impl Replica {
     }
 
     /// Asks `partner` for a state that permits the withdrawal. With a lost disk, it would otherwise
-    /// have to copy the promise. Its own takeover promises the same term, so this interrupts nobody.
+    /// have to copy the promise. Its own state transfer promises the same term, so this interrupts nobody.
     pub(super) fn request_withdrawal_evidence(&self, context: &mut Context, partner: NodeId) {
         if self.acceptor.has_unannounced_opening() {
             let vote = Vote {
@@ -26,7 +26,10 @@ impl Replica {
                 candidacy: Candidacy::TailRecovery,
             };
             for body in [RequestBody::Vote(vote), RequestBody::GetState] {
-                (context.writer.links_mut()).send_request(partner, self.spec.id, body);
+                context
+                    .writer
+                    .links_mut()
+                    .send_request(partner, self.spec.id, body);
             }
         }
     }

@@ -36,7 +36,7 @@ impl Replica {
         self.acceptor.end_lsn > self.get_released_lsn()
     }
 
-    /// Returns whether the settled replica has been idle for `delay`, and would lose nothing in a
+    /// Returns whether the quiescent replica has been idle for `delay`, and would lose nothing in a
     /// restart but streams whose sessions watch its shard.
     pub(crate) fn may_hibernate(&self, context: &Context, delay: Duration) -> bool {
         let is_idle = match self.activity {
@@ -51,7 +51,7 @@ impl Replica {
             && self.log.get_start_lsn() >= segment_lsn
             && self.log.get_extents().is_empty()
             && self.spec.membership.replacement.is_none()
-            && self.find_due_takeover(context).is_none()
+            && self.find_due_state_transfer(context).is_none()
             && context.disk.is_durable(self.log.get_last_batch())
             && self
                 .streams

@@ -12,8 +12,8 @@ use crate::context::Context;
 const TEST_APPEND_BYTES: u64 = 64 << 10;
 
 impl Replica {
-    /// Returns whether a settled replica that retains `retained_bytes` could refuse appends.
-    pub(crate) fn may_refuse_settled(context: &Context, retained_bytes: u64) -> bool {
+    /// Returns whether a quiescent replica that retains `retained_bytes` could refuse appends.
+    pub(crate) fn may_refuse_quiescent(context: &Context, retained_bytes: u64) -> bool {
         let usage = context.disk_usage;
         let used_bytes = usage.used_bytes + context.disk.get_unsynced_bytes() + TEST_APPEND_BYTES;
         !context.observations.refused_appends.is_empty()
@@ -28,16 +28,22 @@ impl Replica {
     ) -> impl Iterator<Item = (TimelineId, Cause, String)> + use<> {
         let timeline = self.spec.id;
         let alarm = self.alarm.map(|alarm| {
-            let detail =
-                (self.find_mismatched_segment()).map(|segment| format!("segment {segment}"));
+            let detail = self
+                .find_mismatched_segment()
+                .map(|segment| format!("segment {segment}"));
             (timeline, alarm.into(), detail.unwrap_or_default())
         });
         // A larger append has a lower limit, so a writer can be blocked while a small one would pass.
-        let byte_count = (context.observations.refused_appends.get(&timeline))
+        let byte_count = context
+            .observations
+            .refused_appends
+            .get(&timeline)
             .map_or(TEST_APPEND_BYTES, |&(_, bytes)| {
                 bytes.max(TEST_APPEND_BYTES)
             });
-        let refusal = (self.check_retention(context, byte_count).err())
+        let refusal = self
+            .check_retention(context, byte_count)
+            .err()
             .filter(|refusal| matches!(refusal, Refusal::RetentionExceeded { .. }))
             .map(|refusal| (timeline, Cause::AppendsRefused, refusal.to_string()));
         alarm.into_iter().chain(refusal)

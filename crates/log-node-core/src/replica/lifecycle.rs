@@ -6,10 +6,10 @@ use bytes::Bytes;
 use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::progress::LeasePromise;
 use walbroker_core::protocol::{Alarm, Refusal};
-use walbroker_core::rules::{Acceptor, Reconciliation, Takeover, UnverifiedCause};
+use walbroker_core::rules::{Acceptor, PeerStateTransfer, Reconciliation, UnverifiedCause};
 use walbroker_core::{FormatLevel, LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
 
-use super::{Activity, Replica, SegmentComparisons, Witness};
+use super::{Activity, ObservedCommit, Replica, SegmentComparisons};
 use crate::Action;
 use crate::context::Context;
 use crate::disk_queue::Output;
@@ -41,7 +41,7 @@ impl Replica {
             witnessed_lsn: spec.start_lsn,
             stream_claim: 0,
             extents: Vec::new(),
-            takeover: None,
+            state_transfer: None,
             may_have_writer_claim: false,
             withheld_range: None,
             hibernation_generation: None,
@@ -76,7 +76,7 @@ impl Replica {
         acceptor.commit_lsn = acceptor
             .commit_lsn
             .clamp(log.get_start_lsn(), acceptor.end_lsn);
-        // Version 0.5.0 witnessed a writer's claim before it believed it. Peers repeat a true one.
+        // Version 0.5.0 observed a writer's claim before it believed it. Peers repeat a true one.
         let is_claim = metadata.may_have_writer_claim && metadata.witnessed_lsn <= acceptor.end_lsn;
         let witnessed_lsn = if is_claim {
             acceptor.commit_lsn
@@ -92,20 +92,22 @@ impl Replica {
             reconciliation: metadata
                 .unverified_cause
                 .map(|cause| Box::new(Reconciliation::new(cause, context.node, spec.membership))),
-            takeover: (metadata.takeover).map(|completed| Box::new(Takeover::new(Some(completed)))),
+            state_transfer: metadata
+                .state_transfer
+                .map(|completed| Box::new(PeerStateTransfer::new(Some(completed)))),
             alarm: None,
             comparisons: SegmentComparisons::new(spec.segment_size, &log),
             withheld_range: metadata.withheld_range.map(Box::new),
             log,
             page_durable_lsn: metadata.page_durable_lsn,
-            witnessed: Witness {
+            observed_commit: ObservedCommit {
                 term: acceptor.history.get_term(),
                 lsn: witnessed_lsn,
             },
             saved_commit_lsn: acceptor.commit_lsn,
             is_save_scheduled: false,
-            overdue: Witness::default(),
-            needs_review: true,
+            catch_up_target: ObservedCommit::default(),
+            needs_maintenance: true,
             is_trim_held: false,
             activity: Activity::Client(context.now),
             acceptor,
@@ -146,10 +148,10 @@ impl Replica {
                 .map(|reconciliation| reconciliation.cause),
             uploaded_lsn: self.uploader.get_uploaded_lsn(),
             page_durable_lsn: self.page_durable_lsn,
-            witnessed_lsn: self.witnessed.lsn,
+            witnessed_lsn: self.observed_commit.lsn,
             stream_claim: self.streams.get_epoch().claim,
             extents: self.log.get_extents().to_vec(),
-            takeover: self.get_completed_takeover(),
+            state_transfer: self.get_completed_state_transfer(),
             may_have_writer_claim: false,
             withheld_range: self.get_withheld_range(),
             hibernation_generation: None,
@@ -170,10 +172,12 @@ impl Replica {
     }
 
     pub(crate) fn change_membership(&mut self, context: &mut Context, membership: Membership) {
-        (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
+        context
+            .exclusion
+            .count_shared_timeline(&self.spec.membership, -1);
         context.exclusion.count_shared_timeline(&membership, 1);
         self.spec.membership = membership;
-        self.request_review();
+        self.request_maintenance();
         self.log.save_metadata(context);
         context.connect_members(&membership);
         self.detach_writer(context);
@@ -212,7 +216,7 @@ impl Replica {
         self.save_positions(context);
         context.save_metadata();
         self.register_timeline(context);
-        self.request_review();
+        self.request_maintenance();
         self.trim_log(context);
     }
 
@@ -228,7 +232,9 @@ impl Replica {
         self.streams.end_streams(context, timeline, refusal);
         self.detach_writer(context);
         context.replica_count -= 1;
-        (context.exclusion).count_shared_timeline(&self.spec.membership, -1);
+        context
+            .exclusion
+            .count_shared_timeline(&self.spec.membership, -1);
         self.stop_catch_up(context);
 
         self.log.emit_when_durable(
@@ -237,19 +243,19 @@ impl Replica {
         );
     }
 
-    /// Forgets that anything above `end_lsn` and this replica's own commits was witnessed.
-    pub(crate) fn reset_witness(&mut self, context: &mut Context, end_lsn: Lsn) {
+    /// Forgets that anything above `end_lsn` and this replica's own commits was observed.
+    pub(crate) fn reset_observed_commit(&mut self, context: &mut Context, end_lsn: Lsn) {
         if self.alarm == Some(Alarm::LogLost) {
             // As after a crash, the commit is learned again, now from a log that may have replaced these bytes.
             self.acceptor.commit_lsn = self.log.get_start_lsn();
             self.saved_commit_lsn = self.acceptor.commit_lsn;
             self.restart_comparisons(context);
         }
-        self.witnessed.lsn = self
-            .witnessed
+        self.observed_commit.lsn = self
+            .observed_commit
             .lsn
             .min(end_lsn.max(self.acceptor.commit_lsn));
-        self.overdue.lsn = self.overdue.lsn.min(self.witnessed.lsn);
+        self.catch_up_target.lsn = self.catch_up_target.lsn.min(self.observed_commit.lsn);
         self.detach_writer(context);
         self.clear_alarm(Alarm::LogLost);
         self.log.save_metadata(context);
@@ -260,11 +266,11 @@ impl Replica {
     }
 
     /// Treats a damaged disk as intact, if it waits for a member whose disk is declared lost.
-    pub(crate) fn accept_damage(&mut self, context: &mut Context) {
+    pub(crate) fn treat_damaged_disk_as_rebooted(&mut self, context: &mut Context) {
         let mut peers = self.spec.membership.iter_peers(context.node);
-        if (self.reconciliation.as_ref()).is_some_and(|it| {
+        if self.reconciliation.as_ref().is_some_and(|reconciliation| {
             matches!(
-                it.cause,
+                reconciliation.cause,
                 UnverifiedCause::DiskUnverified | UnverifiedCause::Torn
             )
         }) && peers.any(|peer| context.is_peer_lost(peer))
@@ -287,7 +293,8 @@ impl Replica {
             self.spec.membership,
         )));
         self.log.save_metadata(context);
-        (self.streams).end_streams(context, self.spec.id, &Refusal::Unverified);
+        self.streams
+            .end_streams(context, self.spec.id, &Refusal::Unverified);
         self.request_catch_up(context);
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.reset_peer_grants(None);

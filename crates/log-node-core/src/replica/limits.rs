@@ -40,9 +40,10 @@ impl Replica {
         let start_lsn = lsn.max(self.get_received_lsn());
         // Bytes below the end of a gap passed the limits before, and only the writer may have them.
         let fills_gap = lsn.max(self.acceptor.end_lsn) < start_lsn;
-        let reserved_lsn = match start_lsn < end_lsn && !fills_gap {
-            true => self.reserve_range(context, session, start_lsn..end_lsn, first_end_lsn)?,
-            false => start_lsn.min(end_lsn),
+        let reserved_lsn = if start_lsn < end_lsn && !fills_gap {
+            self.reserve_range(context, session, start_lsn..end_lsn, first_end_lsn)?
+        } else {
+            start_lsn.min(end_lsn)
         };
         let reserved = Reserved {
             term,
@@ -89,9 +90,10 @@ impl Replica {
         let admission = &mut context.admission;
         if admission.tenants.find_bucket(tenant).is_some() {
             // A writer that cannot reserve may overdraw the bucket, so that any size passes.
-            let required_bytes = match admission.is_credit_enabled(session) {
-                true => unreserved_bytes.max(1),
-                false => 1,
+            let required_bytes = if admission.is_credit_enabled(session) {
+                unreserved_bytes.max(1)
+            } else {
+                1
             };
             let bucket = admission.tenants.find_bucket(tenant).expect("it was found");
             if self.gap.is_none() {
@@ -127,7 +129,7 @@ impl Replica {
         range: Range<Lsn>,
         first_end_lsn: Lsn,
     ) -> Result<Lsn, Refusal> {
-        let (lsn, commit_lsn) = (range.start, self.get_claimed_commit_lsn());
+        let (lsn, commit_lsn) = (range.start, self.get_announced_commit_lsn());
         let first_bytes = (first_end_lsn.min(range.end) - lsn).clamp(1, MAX_CHUNK_BYTES as u64);
         // An append behind a gap takes no disk space, and tells the replica what to fetch.
         if lsn == self.acceptor.end_lsn {

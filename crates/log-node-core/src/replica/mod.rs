@@ -16,9 +16,9 @@ mod reads;
 mod replication;
 mod retention;
 mod silent_writer;
+mod state_transfer;
 mod streaming;
 mod tail_recovery;
-mod takeover;
 mod upload;
 mod withheld_range;
 
@@ -27,7 +27,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use walbroker_catalog::TimelineSpec;
 use walbroker_core::protocol::{Alarm, Refusal};
-use walbroker_core::rules::{Acceptor, Reconciliation, Takeover};
+use walbroker_core::rules::{Acceptor, PeerStateTransfer, Reconciliation};
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{FormatLevel, Instant, Lsn, NodeId, Term};
 
@@ -36,7 +36,7 @@ use self::comparison::SegmentComparisons;
 use self::hibernation::Activity;
 pub(super) use self::reads::refuse_read;
 use self::replication::Gap;
-pub(super) use self::takeover::excuse_absent_member;
+pub(super) use self::state_transfer::skip_absent_member;
 use super::catch_up::CatchUp;
 use super::context::Context;
 use super::disk_queue::BatchNumber;
@@ -47,7 +47,7 @@ use super::{Event, SessionId};
 
 /// An elected term and a committed LSN that some node has held.
 #[derive(Clone, Copy, Debug, Default)]
-struct Witness {
+struct ObservedCommit {
     term: Term,
     lsn: Lsn,
 }
@@ -61,7 +61,7 @@ pub(super) struct Replica {
     /// Present while the replica is unverified.
     reconciliation: Option<Box<Reconciliation>>,
     /// Present once a member has been excluded.
-    takeover: Option<Box<Takeover>>,
+    state_transfer: Option<Box<PeerStateTransfer>>,
     alarm: Option<Alarm>,
 
     log: Log,
@@ -70,11 +70,11 @@ pub(super) struct Replica {
     saved_commit_lsn: Lsn,
     /// Whether the timeline is in [`Context::commit_saves`].
     is_save_scheduled: bool,
-    witnessed: Witness,
-    /// The part of `witnessed` that should have arrived from the writer by now.
-    overdue: Witness,
-    /// Something outside the replica has changed that may make a takeover due.
-    needs_review: bool,
+    observed_commit: ObservedCommit,
+    /// The part of `observed_commit` that should have arrived from the writer by now.
+    catch_up_target: ObservedCommit,
+    /// Something outside the replica has changed that may make a state transfer due.
+    needs_maintenance: bool,
     /// Whether a hold has limited the last trim. Its change causes another.
     is_trim_held: bool,
     activity: Activity,
@@ -123,24 +123,24 @@ impl Replica {
 
     /// Runs the timeouts and retries of the replica.
     pub(super) fn run_maintenance(&mut self, context: &mut Context) {
-        self.needs_review = false;
+        self.needs_maintenance = false;
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.expire_tail_recovery(context);
         }
         self.maintain_catch_up(context);
-        self.overdue = self.witnessed;
+        self.catch_up_target = self.observed_commit;
         self.serve_committed(context);
         self.trim_log(context);
     }
 
-    pub(super) fn request_review(&mut self) {
-        self.needs_review = true;
+    pub(super) fn request_maintenance(&mut self) {
+        self.needs_maintenance = true;
     }
 
     /// Returns whether [`Self::run_maintenance`] has nothing to do until the replica next changes.
-    pub(super) fn is_settled(&self) -> bool {
+    pub(super) fn is_quiescent(&self) -> bool {
         let commit_lsn = self.acceptor.commit_lsn;
-        let has_task = self.needs_review
+        let has_task = self.needs_maintenance
             || self.reconciliation.is_some()
             || self.alarm.is_some()
             || self.gap.is_some()
@@ -150,8 +150,8 @@ impl Replica {
             || self.uploader.has_backlog();
         !has_task
             && !self.acceptor.has_uncommitted_tail()
-            && self.witnessed.lsn <= commit_lsn
-            && self.witnessed.term <= self.acceptor.history.get_term()
+            && self.observed_commit.lsn <= commit_lsn
+            && self.observed_commit.term <= self.acceptor.history.get_term()
             && self.spec.segment_size.round_down(commit_lsn) <= self.uploader.get_uploaded_lsn()
             && (self.is_trim_held || self.get_trimmable_lsn() <= self.log.get_start_lsn())
             && !self.streams.is_behind(commit_lsn)

@@ -45,7 +45,7 @@ impl Replica {
             promise: self.acceptor.promise,
             writer_promise: self.acceptor.writer_promise,
             opened_term: self.acceptor.opened_term,
-            witnessed_lsn: self.witnessed.lsn,
+            witnessed_lsn: self.observed_commit.lsn,
             stream_epoch: self.streams.get_epoch(),
             external_consumer: match self.spec.consumer {
                 ConsumerSpec::External(node) => Some(node),
@@ -59,7 +59,7 @@ impl Replica {
             alarm: self.alarm,
             is_empty_after_loss: self.is_empty_after_loss(),
             exclusion: context.find_exclusion(&self.spec.membership),
-            takeover: self.get_extended_takeover(context),
+            takeover: self.get_extended_state_transfer(context),
             grant_remaining_millis: self
                 .uploader
                 .get_grant_millis(context.now)
@@ -76,7 +76,7 @@ impl Replica {
     ) {
         if self.spec.membership.contains(peer) {
             self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
-            self.review_writer_promise(context, state);
+            self.evaluate_writer_promise(context, state);
             self.copy_unmatched_promises(context, state);
             self.learn_peer_progress(context, &state.progress);
             self.learn_proven_commit(context, peer, state);
@@ -94,11 +94,13 @@ impl Replica {
 
     pub(crate) fn learn_consumer_progress(&mut self, context: &mut Context, progress: &Progress) {
         self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
-        (context.observations).record_consumer_report(context.now, self.spec.id);
+        context
+            .observations
+            .record_consumer_report(context.now, self.spec.id);
         // An external consumer may have obtained its data elsewhere, such as from a base backup.
         if matches!(self.spec.consumer, ConsumerSpec::Shard(_)) {
             let applied_lsn = progress.commit_lsn.max(progress.page_durable_lsn);
-            self.witnessed.lsn = self.witnessed.lsn.max(applied_lsn);
+            self.observed_commit.lsn = self.observed_commit.lsn.max(applied_lsn);
         }
         self.trim_log(context);
     }
@@ -109,7 +111,7 @@ impl Replica {
         statistics.lagging_count += u32::from(
             self.is_verified()
                 && self.catch_up.is_some()
-                && self.acceptor.end_lsn < self.get_claimed_commit_lsn(),
+                && self.acceptor.end_lsn < self.get_announced_commit_lsn(),
         );
 
         statistics.uncommitted_bytes += self.acceptor.end_lsn - self.acceptor.commit_lsn;

@@ -78,7 +78,8 @@ impl Replica {
             .find_match_lsn(fetch.commit_lsn, fetch.end_lsn, history)
             .max(self.get_trimmed_lsn());
         let range = self.limit_range(
-            (self.log).exclude_cached_suffix(context, lsn..self.log.get_flush_lsn()),
+            self.log
+                .exclude_cached_suffix(context, lsn..self.log.get_flush_lsn()),
             if is_useful { fetch.max_bytes.into() } else { 0 },
         );
         self.start_read(
@@ -146,7 +147,9 @@ impl Replica {
                     plan.get_byte_count(),
                     "the driver returned a partial read"
                 );
-                (context.observations).record_read_success(read.timeline, &plan.range);
+                context
+                    .observations
+                    .record_read_success(read.timeline, &plan.range);
                 self.deliver_read(context, read, data);
                 self.advance_streams(context);
             }
@@ -160,7 +163,7 @@ impl Replica {
 
     /// Locates each byte of `range`, which is durable.
     pub(crate) fn plan_read(&self, range: Range<Lsn>) -> ReadPlan {
-        (self.log).plan_read(self.spec.segment_size, range)
+        self.log.plan_read(self.spec.segment_size, range)
     }
 
     /// Returns whether the byte at `lsn` is only in the object store.
@@ -193,7 +196,7 @@ impl Replica {
         }
         if let Some(withheld) = self
             .get_withheld_range()
-            .filter(|it| range.start < it.start)
+            .filter(|withheld| range.start < withheld.start)
         {
             byte_count = byte_count.min(withheld.start - range.start);
         }
@@ -281,7 +284,7 @@ impl Replica {
                     .select_unchanged_prefix(log_version, read.range.start, &data);
                 // A peer with a lost disk must not become verified below the writer's claim, which
                 // may be the only trace of a commit. A later term discards a false claim.
-                let witnessed_lsn = self.get_claimed_commit_lsn();
+                let witnessed_lsn = self.get_announced_commit_lsn();
                 self.send_state(context, read.session, |mut state| {
                     state.witnessed_lsn = witnessed_lsn;
                     ReplyBody::Fetched(Box::new(Fetched {
@@ -297,7 +300,9 @@ impl Replica {
     fn fail_read(&mut self, context: &mut Context, read: &PendingRead, error: String) {
         let lsn = read.range.start;
         if lsn < self.get_readable_lsn() {
-            (context.observations).record_read_failure(context.now, read.timeline, lsn, &error);
+            context
+                .observations
+                .record_read_failure(context.now, read.timeline, lsn, &error);
         }
         self.abort_read(context, read, error);
     }

@@ -165,10 +165,10 @@ impl Replica {
         result
     }
 
-    /// Returns the highest LSN that is witnessed, or that the current term's writer calls committed.
-    pub(super) fn get_claimed_commit_lsn(&self) -> Lsn {
-        (self.gap.as_ref()).map_or(self.witnessed.lsn, |gap| {
-            gap.commit_lsn.max(self.witnessed.lsn)
+    /// Returns the highest LSN that is observed, or that the current term's writer calls committed.
+    pub(super) fn get_announced_commit_lsn(&self) -> Lsn {
+        self.gap.as_ref().map_or(self.observed_commit.lsn, |gap| {
+            gap.commit_lsn.max(self.observed_commit.lsn)
         })
     }
 
@@ -205,7 +205,9 @@ impl Replica {
             return;
         };
         while let Some((lsn, data)) = gap.chunks.pop_chunk(self.acceptor.end_lsn) {
-            (context.gap_bytes).release_units(self.spec.tenant, data.len() as u64);
+            context
+                .gap_bytes
+                .release_units(self.spec.tenant, data.len() as u64);
             // A chunk that the disk budget refuses is fetched later.
             self.extend_log(context, lsn, data).ok();
         }
@@ -218,7 +220,9 @@ impl Replica {
         self.report_gap(context);
         self.writer_session = None;
         let byte_count = self.gap.take().map_or(0, |gap| gap.chunks.get_byte_count());
-        (context.gap_bytes).release_units(self.spec.tenant, byte_count);
+        context
+            .gap_bytes
+            .release_units(self.spec.tenant, byte_count);
     }
 
     /// Refuses the appends behind the gap. The writer resends only after a refusal, and may be the

@@ -43,14 +43,15 @@ impl Replica {
         let start_lsn = self.log.get_start_lsn();
         let segment_lsn = self.spec.segment_size.round_down(range.start);
         let is_needed = range.start == start_lsn.max(segment_lsn)
-            && segment_lsn >= self.get_matched_lsn()
+            && segment_lsn >= self.get_store_compared_lsn()
             && range.end <= self.acceptor.commit_lsn;
-        is_needed.then(
-            || match range.start == start_lsn && !context.store.is_suspended {
-                true => self.get_released_lsn().min(range.end).max(range.start),
-                false => range.start,
-            },
-        )
+        is_needed.then(|| {
+            if range.start == start_lsn && !context.store.is_suspended {
+                self.get_released_lsn().min(range.end).max(range.start)
+            } else {
+                range.start
+            }
+        })
     }
 
     /// Frees the bytes of `extent`, which [`Self::find_replaceable_lsn`] has allowed.
@@ -89,7 +90,7 @@ impl Replica {
         compute_trim_lsn(
             self.spec.segment_size,
             self.get_released_lsn(),
-            self.get_matched_lsn(),
+            self.get_store_compared_lsn(),
             self.acceptor.commit_lsn,
         )
     }
@@ -115,8 +116,10 @@ impl Replica {
 
     /// Returns the end of the checkpointed prefix of a matched segment, if the disk still holds it.
     pub(crate) fn find_stored_prefix_lsn(&self, context: &Context) -> Option<Lsn> {
-        let lsn =
-            (self.get_released_lsn().min(self.get_matched_lsn())).min(self.get_readable_lsn());
+        let lsn = self
+            .get_released_lsn()
+            .min(self.get_store_compared_lsn())
+            .min(self.get_readable_lsn());
         self.may_trim(context, lsn).then_some(lsn)
     }
 
@@ -124,7 +127,8 @@ impl Replica {
     pub(crate) fn discard_stored_prefix(&mut self, context: &mut Context, lsn: Lsn) {
         let timeline = self.spec.id;
         self.log.discard_prefix(context, lsn);
-        (self.log).record_when_durable(context, Event::Offloaded { timeline, lsn });
+        self.log
+            .record_when_durable(context, Event::Offloaded { timeline, lsn });
     }
 
     fn may_trim(&self, context: &Context, lsn: Lsn) -> bool {

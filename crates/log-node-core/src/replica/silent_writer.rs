@@ -25,8 +25,11 @@ impl Replica {
         if self.acceptor.end_lsn <= self.acceptor.commit_lsn {
             return false;
         }
-        let session = (self.writer_session).and_then(|id| context.sessions.get_session(id));
-        let active_time = session.map_or(self.last_writer_time, |it| it.last_request_time);
+        let session = self
+            .writer_session
+            .and_then(|id| context.sessions.get_session(id));
+        let active_time =
+            session.map_or(self.last_writer_time, |session| session.last_request_time);
         let silence = context.now - active_time;
         (PROBE_DELAYS.iter()).any(|&delay| (delay..delay + tick_gap).contains(&silence))
     }

@@ -158,7 +158,8 @@ impl Replica {
         data: Bytes,
     ) -> u64 {
         let header = self.get_stream_header();
-        (self.streams).send_data(context, header, (session, epoch), lsn, data)
+        self.streams
+            .send_data(context, header, (session, epoch), lsn, data)
     }
 
     /// Cached bytes need not wait for this replica's disk: they are committed, so a quorum has them.

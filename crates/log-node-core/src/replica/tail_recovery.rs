@@ -41,8 +41,8 @@ impl Replica {
     pub(crate) fn handle_recover(&mut self, context: &mut Context, term: Term) {
         // A quorum has promised every elected term. The fetch updates what is known of the peers.
         let term = term.min(self.get_highest_promised_term());
-        self.witnessed.term = self.witnessed.term.max(term);
-        self.overdue = self.witnessed;
+        self.observed_commit.term = self.observed_commit.term.max(term);
+        self.catch_up_target = self.observed_commit;
         self.request_catch_up(context);
     }
 
@@ -68,18 +68,21 @@ impl Replica {
         let slow_frame_time = session.and_then(|session| session.slow_frame_time);
         // The result grows from zero when the session falls silent, which keeps the candidates staggered.
         let session_absence = session.map_or(Some(absence), |session| {
-            let input_time = (session.last_request_time).max(slow_frame_time.unwrap_or_default());
+            let input_time = session
+                .last_request_time
+                .max(slow_frame_time.unwrap_or_default());
             (context.now - input_time).checked_sub(timeout)
         });
-        let factor = match slow_frame_time.is_some_and(|time| context.now - time < timeout) {
-            true => SLOW_WRITER_TIMEOUT_FACTOR,
-            false => BUSY_WRITER_TIMEOUT_FACTOR,
+        let factor = if slow_frame_time.is_some_and(|time| context.now - time < timeout) {
+            SLOW_WRITER_TIMEOUT_FACTOR
+        } else {
+            BUSY_WRITER_TIMEOUT_FACTOR
         };
         let busy_absence = absence.checked_sub(timeout * (factor - 1));
         session_absence.min(Some(absence)).max(busy_absence)
     }
 
-    /// Stands for election if fetching has not settled the log. `peer` has just answered, so an
+    /// Stands for election if fetching has not synchronized the log. `peer` has just answered, so an
     /// isolated replica never raises its term, and neither does one that alone misses the writer.
     pub(super) fn start_due_tail_recovery(&mut self, context: &mut Context, peer: &ReplicaState) {
         let rank = self
@@ -91,9 +94,10 @@ impl Replica {
         let absence = self.get_writer_absence(context);
         let disk_delay = estimate_election_writes(context);
         // On slow disks, a peer's recovery outlasts the writer's timeout, and must not be outbid.
-        let rival_delay = match self.acceptor.promise.term > self.acceptor.writer_promise.term {
-            true => disk_delay.saturating_sub(context.settings.tail_recovery_timeout),
-            false => Duration::ZERO,
+        let rival_delay = if self.acceptor.promise.term > self.acceptor.writer_promise.term {
+            disk_delay.saturating_sub(context.settings.tail_recovery_timeout)
+        } else {
+            Duration::ZERO
         };
         let is_abandoned = (!peer.is_writer_active || self.has_incomplete_seal())
             && absence >= Some(stagger + rival_delay);
@@ -109,7 +113,7 @@ impl Replica {
                 .promise
                 .term
                 .max(peer.promise.term)
-                .max(self.witnessed.term);
+                .max(self.observed_commit.term);
             let idle_duration = context.now - self.last_writer_time.max(context.resume_time);
             let timeline_absence =
                 idle_duration.checked_sub(context.settings.tail_recovery_timeout);

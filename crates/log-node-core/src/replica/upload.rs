@@ -19,13 +19,17 @@ impl LogNode {
         segment: SegmentIndex,
     ) -> bool {
         let follows_waiting_segment = self.replicas.get_replica(timeline).is_some_and(|replica| {
-            segment > (replica.spec.segment_size).get_index(replica.uploader.get_uploaded_lsn())
+            segment
+                > replica
+                    .spec
+                    .segment_size
+                    .get_index(replica.uploader.get_uploaded_lsn())
         });
-        let written = (self
+        let written = self
             .context
             .uploads
-            .find_unanswered_segment(timeline, segment))
-        .filter(|_| follows_waiting_segment);
+            .find_unanswered_segment(timeline, segment)
+            .filter(|_| follows_waiting_segment);
         self.context
             .actions
             .extend(written.map(Action::VerifySegment));
@@ -92,12 +96,14 @@ impl Replica {
 
     /// Raises `uploaded_lsn` if the segment that follows it has been stored.
     fn advance_over_stored_segments(&mut self, context: &mut Context) {
-        let lsn = (self.uploader).find_stored_lsn(self.spec.segment_size, Lsn(0));
+        let lsn = self
+            .uploader
+            .find_stored_lsn(self.spec.segment_size, Lsn(0));
         if lsn > self.uploader.get_uploaded_lsn() {
             self.learn_uploaded(context, lsn);
             // Without the broker, peers would take the segment for one that is still waiting.
             for peer in self.spec.membership.iter_peers(context.node) {
-                (context.writer.links_mut()).send_request(
+                context.writer.links_mut().send_request(
                     peer,
                     self.spec.id,
                     RequestBody::Uploaded(lsn),
@@ -111,10 +117,11 @@ impl Replica {
     pub(crate) fn learn_uploaded(&mut self, context: &mut Context, lsn: Lsn) {
         let lsn = self.uploader.find_stored_lsn(self.spec.segment_size, lsn);
         if lsn > self.uploader.get_uploaded_lsn() {
-            self.witnessed.lsn = self.witnessed.lsn.max(lsn);
+            self.observed_commit.lsn = self.observed_commit.lsn.max(lsn);
             self.update_uploader(|uploader, view| uploader.advance_uploaded(context, view, lsn));
             self.clear_resolved_mismatch();
-            self.log.release_extents(context, self.get_matched_lsn());
+            self.log
+                .release_extents(context, self.get_store_compared_lsn());
         }
         self.trim_log(context);
     }
@@ -139,7 +146,8 @@ impl Replica {
     ) {
         self.update_uploader(|uploader, view| uploader.learn_lease(context, view, reply.promise));
         self.learn_uploaded(context, reply.uploaded_lsn);
-        (self.uploader).learn_segments(self.spec.segment_size, &reply.stored_segments);
+        self.uploader
+            .learn_segments(self.spec.segment_size, &reply.stored_segments);
         self.advance_over_stored_segments(context);
         self.update_uploader(|uploader, view| {
             uploader.handle_lease_reply(context, view, peer, &reply)
@@ -158,12 +166,13 @@ impl Replica {
         // A recovery of the bucket can lower `uploaded_lsn` below withheld bytes.
         let waiting_range = self.uploader.get_uploaded_lsn()..self.get_readable_lsn();
         let mut view = ReplicaView {
-            readable_lsn: match self.has_withheld_bytes(&waiting_range) {
-                true => waiting_range.start,
-                false => waiting_range.end,
+            readable_lsn: if self.has_withheld_bytes(&waiting_range) {
+                waiting_range.start
+            } else {
+                waiting_range.end
             },
             commit_lsn: self.acceptor.commit_lsn,
-            witnessed_lsn: self.witnessed.lsn,
+            witnessed_lsn: self.observed_commit.lsn,
             spec: &self.spec,
             reconciliation: self.reconciliation.as_deref(),
             log: &mut self.log,

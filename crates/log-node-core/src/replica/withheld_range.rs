@@ -12,7 +12,7 @@ use super::Replica;
 impl Replica {
     pub(super) fn get_withheld_range(&self) -> Option<Range<Lsn>> {
         let range = self.withheld_range.as_ref()?;
-        let range = range.start.max(self.comparisons.matched_lsn)..range.end;
+        let range = range.start.max(self.comparisons.store_compared_lsn)..range.end;
         (!range.is_empty()).then_some(range)
     }
 

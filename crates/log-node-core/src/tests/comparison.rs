@@ -89,7 +89,7 @@ fn segment_that_is_truncated_during_its_comparison_is_compared_again() {
     // Only a repair lets a replica give up committed bytes.
     receive_bytes(&mut node, 0);
     node.update_replica(timeline, |replica, context| {
-        replica.reset_witness(context, shared_lsn)
+        replica.reset_observed_commit(context, shared_lsn)
     });
     receive_bytes(&mut node, 0);
     assert!(take_comparisons(&mut node, now).is_empty());

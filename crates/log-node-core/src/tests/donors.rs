@@ -14,7 +14,9 @@ fn catch_up_changes_its_donor_only_after_a_slow_fetch() {
     catch_up.retry_with(context, peers[0]);
     catch_up.record_donor_end(Lsn(1 << 30));
     let donors = [10, 1700, 10, 10].map(|fetch_millis| {
-        let donor = (catch_up.select_donor(context, Priority::Urgent, peers)).unwrap();
+        let donor = catch_up
+            .select_donor(context, Priority::Urgent, peers)
+            .unwrap();
         let fetch = Fetch {
             history: Default::default(),
             commit_lsn: Lsn(0),

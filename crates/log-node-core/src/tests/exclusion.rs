@@ -10,7 +10,7 @@ const SECOND: NodeId = NODES[1];
 const ABSENT: NodeId = NODES[2];
 
 #[test]
-fn takeover_includes_the_term_and_lease_promises_of_the_partner() {
+fn state_transfer_includes_the_term_and_lease_promises_of_the_partner() {
     let mut cluster = Cluster::start();
     // A writer opens at term 4 without the second node. The opening of term 5 gets a single vote.
     cluster.isolate_nodes(&[SECOND]);
@@ -134,7 +134,7 @@ fn log_of_an_excluded_node_proves_no_commit() {
 
 /// A timeline that was created first may have committed without the node that reads both changes late.
 #[test]
-fn only_a_timeline_created_during_an_exclusion_starts_with_its_takeover() {
+fn only_a_timeline_created_during_an_exclusion_starts_with_its_state_transfer() {
     for is_created_first in [false, true] {
         let (mut cluster, timeline) = (Cluster::start(), 2.into());
         cluster.isolate_nodes(&NODES);
@@ -182,8 +182,8 @@ fn new_timeline_inherits_an_exclusion_across_a_start_but_not_across_a_return() {
             cluster.catalog.apply_changes([start, creation]).unwrap();
         }
         cluster.deliver_catalog(&[FIRST]);
-        let takeover = cluster.fetch_state(FIRST, timeline).takeover;
-        assert_eq!(takeover.is_none(), has_returned);
+        let state_transfer = cluster.fetch_state(FIRST, timeline).takeover;
+        assert_eq!(state_transfer.is_none(), has_returned);
     }
 }
 
@@ -263,7 +263,7 @@ fn node_that_stays_excluded_starts_a_session_at_its_first_request_or_after_two_s
 }
 
 #[test]
-fn dead_peer_is_reported_in_the_next_review_at_any_phase_of_the_status_interval() {
+fn dead_peer_is_reported_in_the_next_evaluation_at_any_phase_of_the_status_interval() {
     for phase_millis in [0, 300, 600, 900] {
         let mut cluster = Cluster::start();
         cluster.isolate_nodes(&[ABSENT]);

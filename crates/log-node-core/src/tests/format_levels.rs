@@ -12,7 +12,7 @@ use crate::{LogNode, LogNodeSettings, Startup};
 /// Stores the metadata of the only replica, and returns its level.
 fn write_replica_metadata(node: &mut LogNode) -> FormatLevel {
     node.update_replica(TIMELINE, |replica, context| {
-        replica.reset_witness(context, Lsn(0))
+        replica.reset_observed_commit(context, Lsn(0))
     });
     let mut operations = node.poll_write_batch().unwrap();
     node.handle_write_synced(Instant::ZERO, DISK_USAGE);

@@ -20,15 +20,17 @@ const SESSION: SessionId = SessionId(0);
 pub(super) fn start_session(role: SessionRole) -> LogNode {
     let mut metadata = build_empty_metadata();
     let trimmed = TRIMMED_IDS.map(|id| (id.into(), SEGMENT_BYTES, SEGMENT_BYTES));
-    let timelines = (trimmed.chain([(TIMELINE, 0, LOCAL_BYTES)])).map(|(timeline, start, end)| {
-        (metadata.spec.id, metadata.acceptor.commit_lsn) = (timeline, Lsn(end));
-        StoredTimeline {
-            timeline,
-            start_lsn: Lsn(start),
-            end_lsn: Lsn(end),
-            metadata: encode_metadata(&metadata),
-        }
-    });
+    let timelines = trimmed
+        .chain([(TIMELINE, 0, LOCAL_BYTES)])
+        .map(|(timeline, start, end)| {
+            (metadata.spec.id, metadata.acceptor.commit_lsn) = (timeline, Lsn(end));
+            StoredTimeline {
+                timeline,
+                start_lsn: Lsn(start),
+                end_lsn: Lsn(end),
+                metadata: encode_metadata(&metadata),
+            }
+        });
     let mut node = start_node(timelines.collect());
     let hello = Hello {
         cluster: 1.into(),

@@ -34,7 +34,11 @@ fn no_reply_shows_a_client_the_id_of_another_writer() {
             },
             reply => panic!("unexpected reply {reply:?}"),
         };
-        assert!(promises.iter().all(|it| it.writer != Some(WriterId(1))));
+        assert!(
+            promises
+                .iter()
+                .all(|promise| promise.writer != Some(WriterId(1)))
+        );
     }
 }
 

@@ -32,6 +32,6 @@ fn replica_keeps_committed_bytes_that_a_later_term_lacks() {
         offer_shorter_log(&mut cluster),
         (Lsn(100), Some(Alarm::LogLost))
     );
-    cluster.send_request(sessions[0], RequestBody::ResetWitness(Lsn(40)));
+    cluster.send_request(sessions[0], RequestBody::ResetObservedCommit(Lsn(40)));
     assert_eq!(offer_shorter_log(&mut cluster), (Lsn(40), None));
 }

@@ -83,7 +83,7 @@ fn loss_of_every_disk_stops_each_timeline_until_its_own_repair() {
     }
     // A repair that is interrupted after one replica suffices.
     let session = cluster.open_client(NODES[1]);
-    cluster.send_request(session, RequestBody::ResetWitness(Lsn(0)));
+    cluster.send_request(session, RequestBody::ResetObservedCommit(Lsn(0)));
     cluster.run_millis(3000);
     assert_eq!(count_verified_replicas(&mut cluster), 1);
     for node in NODES {

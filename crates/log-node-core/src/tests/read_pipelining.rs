@@ -73,7 +73,9 @@ fn disk_read_is_shortened_only_in_the_last_quarter_of_a_share() {
 /// Returns the admitted bytes of a store read of 1 MiB while its account holds `used_bytes`.
 fn admit_store_read(used_bytes: u64) -> u64 {
     let (mut queue, owner) = (ReadQueue::default(), MemoryOwner::Operator);
-    let reservation = (queue.memory).try_reserve(Account::Responses(owner), used_bytes);
+    let reservation = queue
+        .memory
+        .try_reserve(Account::Responses(owner), used_bytes);
     assert!(reservation.is_some());
     let read = PendingRead {
         timeline: TIMELINE,

@@ -57,8 +57,9 @@ fn run_election(cluster: &mut Cluster, sessions: &[SessionId; 3], adopted_lsn: u
 /// Completes the oldest held read of `range` with copies of `byte`.
 fn complete_read(cluster: &mut Cluster, range: Range<u64>, byte: u8) {
     let reads = cluster.held_reads.get_mut(&NODES[0]).unwrap();
-    let index =
-        (reads.iter()).position(|(_, plan)| plan.range == (Lsn(range.start)..Lsn(range.end)));
+    let index = reads
+        .iter()
+        .position(|(_, plan)| plan.range == (Lsn(range.start)..Lsn(range.end)));
     let (task, _) = reads.remove(index.unwrap_or_else(|| panic!("{reads:?} lacks {range:?}")));
     let result = Ok(vec![byte; range.count()].into());
     cluster.nodes[0].handle_completion(cluster.now, Completion::Read { task, result });

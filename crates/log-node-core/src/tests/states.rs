@@ -8,12 +8,15 @@ use super::fixture::*;
 fn refusal_does_not_overtake_a_state_that_waits_for_a_sync() {
     let mut cluster = Cluster::start();
     let writer_sessions = cluster.open_writer();
-    let tenant = cluster.catalog.get_timeline(TIMELINE).map(|it| it.tenant);
+    let tenant = cluster
+        .catalog
+        .get_timeline(TIMELINE)
+        .map(|spec| spec.tenant);
     let session = cluster.open_session(NODES[0], SessionRole::Client { tenant });
     cluster.held_syncs.insert(NODES[0]);
     cluster.send_request(writer_sessions[0], build_append());
     cluster.send_request(session, RequestBody::GetState);
-    cluster.send_request(session, RequestBody::ResetWitness(Lsn(0)));
+    cluster.send_request(session, RequestBody::ResetObservedCommit(Lsn(0)));
     cluster.held_syncs.clear();
     cluster.run_millis(50);
     let replies = cluster.take_replies(session);

@@ -43,13 +43,16 @@ pub(super) fn start_node(timelines: Vec<StoredTimeline>) -> LogNode {
 pub(super) fn build_empty_metadata() -> ReplicaMetadata {
     let mut node = start_node(Vec::new());
     node.update_replica(TIMELINE, |replica, context| {
-        replica.reset_witness(context, Lsn(0))
+        replica.reset_observed_commit(context, Lsn(0))
     });
     let metadata =
-        (node.poll_write_batch().unwrap().into_iter()).find_map(|operation| match operation {
-            WriteOperation::SetMetadata { metadata, .. } => Some(metadata),
-            _ => None,
-        });
+        node.poll_write_batch()
+            .unwrap()
+            .into_iter()
+            .find_map(|operation| match operation {
+                WriteOperation::SetMetadata { metadata, .. } => Some(metadata),
+                _ => None,
+            });
     decode_metadata(&metadata.unwrap()).unwrap()
 }
 
@@ -73,7 +76,10 @@ fn start_fragmented_node() -> (LogNode, Objects) {
         end_lsn: Lsn(EXTENT_COUNT),
         metadata: encode_metadata(&metadata),
     }]);
-    let objects = (metadata.extents.iter()).map(|extent| (extent.tail, vec![extent.range.start.0]));
+    let objects = metadata
+        .extents
+        .iter()
+        .map(|extent| (extent.tail, vec![extent.range.start.0]));
     (node, objects.collect())
 }
 

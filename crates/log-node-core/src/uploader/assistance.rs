@@ -18,7 +18,10 @@ impl Uploader {
     ) -> Option<SegmentIndex> {
         let (backlog, holder) = (self.backlog.as_ref()?, self.grantor.promise.holder?);
         let (limit, segment_size) = (self.get_holder_limit(context)?, replica.spec.segment_size);
-        let has_restarted = (context.peers.get_details(holder).restart_time)
+        let has_restarted = context
+            .peers
+            .get_details(holder)
+            .restart_time
             .max(Some(context.resume_time + context.settings.lease_duration))
             .is_some_and(|time| context.now - time <= self.get_upload_wait(context.now));
         // Any other backlog is the holder's own, and assistance would hide that it must be replaced.

@@ -41,8 +41,10 @@ impl LeaseRound {
             |request: LeaseRequest| (request.epoch, request.is_probe, request.membership_version);
         if get_key(expired.request) == get_key(self.request) {
             self.earlier_requests = expired.earlier_requests;
-            (self.earlier_requests).push((expired.request.request_id, expired.start_time));
-            (self.earlier_requests).retain(|&(_, time)| self.start_time - time < lease_duration);
+            self.earlier_requests
+                .push((expired.request.request_id, expired.start_time));
+            self.earlier_requests
+                .retain(|&(_, time)| self.start_time - time < lease_duration);
         }
     }
 }
@@ -131,7 +133,11 @@ impl Uploader {
         } = round.request;
         let is_unexpired =
             |(_, time): &(u64, Instant)| context.now - *time < context.settings.lease_duration;
-        let Some((_, request_time)) = (round.earlier_requests.iter().copied().filter(is_unexpired))
+        let Some((_, request_time)) = round
+            .earlier_requests
+            .iter()
+            .copied()
+            .filter(is_unexpired)
             .chain([(request_id, round.start_time)])
             .find(|&(id, _)| id == reply.request_id)
         else {
@@ -216,7 +222,10 @@ impl Uploader {
             self.start_round(context, replica, epoch.next(), true);
         }
         if let Some(expired) = expired_round
-            && let Some(round) = self.backlog.as_mut().and_then(|it| it.round.as_mut())
+            && let Some(round) = self
+                .backlog
+                .as_mut()
+                .and_then(|backlog| backlog.round.as_mut())
         {
             round.inherit_requests(expired, context.settings.lease_duration);
         }
@@ -351,12 +360,10 @@ impl Uploader {
         else {
             return HolderStatus::Absent;
         };
-        let is_stalled = match self.is_holder_interrupted(context, delay) {
-            true => wait >= context.settings.lease_duration + delay,
-            false => {
-                self.get_stall_duration(context.now)
-                    >= context.settings.upload_stall_timeout + delay
-            }
+        let is_stalled = if self.is_holder_interrupted(context, delay) {
+            wait >= context.settings.lease_duration + delay
+        } else {
+            self.get_stall_duration(context.now) >= context.settings.upload_stall_timeout + delay
         };
         if holder != context.node
             && context.peers.get_silence(context.now, holder)

@@ -15,7 +15,7 @@ use crate::context::Context;
 /// shrinks, but its commits do not stop until the backlog of an outage is gone.
 const STORED_BYTES_PER_APPENDED_BYTE: u64 = 2;
 /// A candidate replaces a working holder only if the store answers it this many times faster.
-const MIN_TAKEOVER_SPEEDUP: u32 = 4;
+const MIN_STATE_TRANSFER_SPEEDUP: u32 = 4;
 
 /// The backlog from before a limit took effect can exceed the ordinary timeout.
 fn get_limited_timeout(context: &Context) -> Duration {
@@ -39,7 +39,8 @@ impl Uploader {
         if segment_size.round_down(range.end) == complete_lsn {
             return true;
         }
-        let is_above_limit = (self.get_holder_limit(context))
+        let is_above_limit = self
+            .get_holder_limit(context)
             .is_some_and(|limit| complete_lsn - self.uploaded_lsn > limit.backlog_bytes);
         let Some(backlog) = &mut self.backlog else {
             return true;
@@ -48,8 +49,9 @@ impl Uploader {
             backlog.throttle_start = None;
             return true;
         }
-        let (start_lsn, start_uploaded_lsn) =
-            *(backlog.throttle_start).get_or_insert((range.start, self.uploaded_lsn));
+        let (start_lsn, start_uploaded_lsn) = *backlog
+            .throttle_start
+            .get_or_insert((range.start, self.uploaded_lsn));
         range.start - start_lsn
             < (self.uploaded_lsn - start_uploaded_lsn) / STORED_BYTES_PER_APPENDED_BYTE
     }
@@ -60,7 +62,7 @@ impl Uploader {
         let may_be_blocked = self.get_idle_duration(context.now) >= get_limited_timeout(context);
         self.get_holder_limit(context).is_some_and(|limit| {
             let is_faster = context.uploads.get_limit().is_none()
-                && context.store.get_probe_duration() * MIN_TAKEOVER_SPEEDUP
+                && context.store.get_probe_duration() * MIN_STATE_TRANSFER_SPEEDUP
                     < Duration::from_millis(limit.upload_millis.into());
             !(may_be_blocked || (self.is_holder_late(context) && is_faster))
         })

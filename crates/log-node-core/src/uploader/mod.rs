@@ -122,7 +122,8 @@ impl Uploader {
     /// Returns whether a segment that is not uploaded has a different object in the store.
     pub(super) fn has_mismatch(&self, segment_size: SegmentSize) -> bool {
         let next_segment = segment_size.get_index(self.uploaded_lsn);
-        (self.backlog.as_ref())
+        self.backlog
+            .as_ref()
             .is_some_and(|backlog| backlog.mismatched_segment >= Some(next_segment))
     }
 
@@ -171,7 +172,7 @@ impl Uploader {
         let first_index = segment_size.get_index(self.uploaded_lsn).0;
         let indexes = first_index..first_index + MAX_SEGMENTS_AHEAD;
         if let Some(backlog) = &mut self.backlog {
-            (backlog.stored_segments).extend(
+            backlog.stored_segments.extend(
                 segments
                     .iter()
                     .filter(|segment| indexes.contains(&segment.0)),
@@ -182,7 +183,9 @@ impl Uploader {
     /// Returns the end of the stored segments, given that those below `lsn` are stored.
     pub(super) fn find_stored_lsn(&self, segment_size: SegmentSize, lsn: Lsn) -> Lsn {
         let mut segment = segment_size.get_index(lsn.max(self.uploaded_lsn));
-        while (self.backlog.as_ref())
+        while self
+            .backlog
+            .as_ref()
             .is_some_and(|backlog| backlog.stored_segments.contains(&segment))
         {
             segment = segment.next();
@@ -213,7 +216,8 @@ impl Uploader {
 
     /// Returns the age of the oldest waiting segment, since this process learned of its commit.
     pub(super) fn get_upload_wait(&self, now: Instant) -> Duration {
-        (self.backlog.as_ref())
+        self.backlog
+            .as_ref()
             .and_then(|backlog| backlog.commit_times.find_time(self.uploaded_lsn))
             .map_or(Duration::ZERO, |commit_time| now - commit_time)
     }
@@ -250,7 +254,10 @@ impl Uploader {
             let start_lsn = replica.spec.segment_size.get_range(segment).start;
             context.uploads.push_upload(WaitingUpload {
                 follows_upload: start_lsn > self.uploaded_lsn,
-                commit_time: (backlog.commit_times.find_time(start_lsn)).unwrap_or(context.now),
+                commit_time: backlog
+                    .commit_times
+                    .find_time(start_lsn)
+                    .unwrap_or(context.now),
                 timeline: replica.spec.id,
                 byte_count: replica.spec.segment_size.to_bytes(),
             });
@@ -280,7 +287,7 @@ impl Uploader {
                 ..Backlog::default()
             })
         });
-        (backlog.commit_times).record_commit(
+        backlog.commit_times.record_commit(
             context.now,
             replica.spec.segment_size.round_down(commit_lsn),
         );
@@ -308,7 +315,8 @@ impl Uploader {
     fn get_waiting_range(&self, replica: &ReplicaView<'_>) -> Range<SegmentIndex> {
         let segment_size = replica.spec.segment_size;
         let first_segment = segment_size.get_index(self.uploaded_lsn);
-        let end_segment = (segment_size.get_index(replica.readable_lsn))
+        let end_segment = segment_size
+            .get_index(replica.readable_lsn)
             .min(SegmentIndex(first_segment.0 + MAX_SEGMENTS_AHEAD));
         first_segment..end_segment
     }
@@ -345,7 +353,9 @@ impl Uploader {
         segment: SegmentIndex,
     ) {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
-        (context.uploads).start_upload(context.now, timeline, segment, segment_size.to_bytes());
+        context
+            .uploads
+            .start_upload(context.now, timeline, segment, segment_size.to_bytes());
         context.record_event(match epoch {
             Some(epoch) => Event::UploadStarted {
                 timeline,

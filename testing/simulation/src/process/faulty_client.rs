@@ -216,7 +216,7 @@ fn draw_consumer_request(random: &mut Random, state: &ReplicaState) -> RequestBo
             lsn,
             max_bytes: byte_count as u32,
         }),
-        4 => RequestBody::ResetWitness(lsn),
+        4 => RequestBody::ResetObservedCommit(lsn),
         _ => RequestBody::Subscribe(Subscribe {
             epoch,
             lsn,

@@ -11,7 +11,8 @@ use stateright::{Checker, Model, Property};
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{Candidacy, Elected, ReplicaState, Vote};
 use walbroker_core::rules::{
-    Acceptor, Readmission, Reconciliation, Takeover, UnverifiedCause, find_acknowledged_lsn,
+    Acceptor, PeerStateTransfer, Readmission, Reconciliation, UnverifiedCause,
+    find_acknowledged_lsn,
 };
 use walbroker_core::{
     Generation, Lsn, Membership, MembershipVersion, NodeId, Replacement, Term, TermHistory,
@@ -39,7 +40,7 @@ enum Defect {
     TrustLostDisk,
     AdoptLongestLog,
     FinalizeBeforeVerified,
-    SkipTakeover,
+    SkipStateTransfer,
     TakeOverBeforeFence,
     TakeOverWithoutLog,
     TakeOverWithoutPromises,
@@ -50,11 +51,11 @@ enum Defect {
     KeepLostConfirmation,
     TrustDamagedDisk,
     CountStateAfterPromise,
-    TrustTakeoverOfEarlierDisk,
-    ExtendTakeoverAcrossEpochs,
-    SkipOwnTakeover,
-    TrustOwnTakeoverOnDamagedDisk,
-    TrustOwnTakeoverAfterReturn,
+    TrustStateTransferOfEarlierDisk,
+    ExtendStateTransferAcrossEpochs,
+    SkipOwnStateTransfer,
+    TrustOwnStateTransferOnDamagedDisk,
+    TrustOwnStateTransferAfterReturn,
     Hibernation(HibernationDefect),
 }
 
@@ -78,7 +79,7 @@ struct Replication {
 struct Disk {
     acceptor: Acceptor,
     log: Log,
-    takeover: Takeover,
+    state_transfer: PeerStateTransfer,
     stored_group: StoredGroup,
 }
 
@@ -185,7 +186,7 @@ impl Disk {
         Self {
             acceptor: Acceptor::new(Lsn(0)),
             log: Log::new(),
-            takeover: Takeover::default(),
+            state_transfer: PeerStateTransfer::default(),
             stored_group: StoredGroup::new(node, None),
         }
     }
@@ -418,9 +419,9 @@ impl Replication {
         let mut answer = source.build_state();
         self.describe_exclusion(source, donor, &mut answer);
         if replica.reconciliation.is_none() {
-            self.start_takeover(replica, [node, donor], &answer);
+            self.start_state_transfer(replica, [node, donor], &answer);
         }
-        self.excuse_member(replica, [node, donor], &answer);
+        self.skip_absent_member(replica, [node, donor], &answer);
         let disk = &mut replica.disk;
         let is_accepted = match &mut replica.reconciliation {
             None => disk.acceptor.accepts_donor(&answer),
@@ -439,7 +440,7 @@ impl Replication {
             .advance_commit(answer.history.get_term(), source.disk.acceptor.commit_lsn);
         disk.acceptor.prune_history(Lsn(u64::MAX));
         if replica.reconciliation.is_none() {
-            disk.takeover.try_complete(&disk.acceptor);
+            disk.state_transfer.try_complete(&disk.acceptor);
         }
         replica
             .reconciliation
@@ -465,7 +466,7 @@ impl Replication {
             (disk.acceptor.end_lsn, disk.acceptor.commit_lsn) = (Lsn(0), Lsn(0));
             disk.truncate_log();
         }
-        disk.takeover = Takeover::new(disk.takeover.completed);
+        disk.state_transfer = PeerStateTransfer::new(disk.state_transfer.completed);
         state.replicas[node] = Replica {
             disk,
             generations: Default::default(),
@@ -615,7 +616,7 @@ impl Model for Replication {
         for (node, replica) in state.replicas.iter().enumerate() {
             if self.has_catch_up
                 || replica.reconciliation.is_some()
-                || self.needs_takeover(replica, node)
+                || self.needs_state_transfer(replica, node)
             {
                 steps.extend(
                     nodes

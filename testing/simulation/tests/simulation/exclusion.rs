@@ -43,7 +43,7 @@ impl AbsenceRun {
         simulation.run_seconds(2);
         simulation.snapshot_disk(first);
         simulation.snapshot_disk(second);
-        // Without reports, only the takeover tells the second peer what it lacks.
+        // Without reports, only the state transfer tells the second peer what it lacks.
         simulation.stop_node(BROKER, Shutdown::Crash);
         simulation.stop_node(PAGE_SERVER, Shutdown::Crash);
         simulation.add_fault(Fault::Cut {
@@ -152,7 +152,7 @@ impl AbsenceRun {
         for &node in rebooted {
             self.simulation.stop_node(node, Shutdown::PowerLoss);
         }
-        // A lost disk may lack the takeover that its partner needs after a reboot.
+        // A lost disk may lack the state transfer that its partner needs after a reboot.
         if rebooted.len() == 1 && self.rng.random() {
             let loss = self.draw_item(&LOSSES);
             assert!(self.simulation.lose_disk(rebooted[0], loss));
@@ -249,7 +249,7 @@ fn run_return_before_a_peer_dies(seed: u64) {
         !has_store
     );
 
-    // The peers' takeovers are void: the last commits are only on `absent` and `survivor`.
+    // The peers' state transfers are void: the last commits are only on `absent` and `survivor`.
     run.simulation.stop_node(run.absent, Shutdown::Crash);
     let loss = run.draw_item(&LOSSES);
     assert!(run.simulation.lose_disk(survivor, loss));
@@ -306,7 +306,7 @@ fn run_reboots_beside_a_crash_loop(seed: u64) {
     run.simulation.check_recovery();
 }
 
-/// The member boots after a peer has died too, and only the survivor's takeover can verify it.
+/// The member boots after a peer has died too, and only the survivor's state transfer can verify it.
 fn run_boot_beside_a_dead_peer(seed: u64) {
     let mut run = AbsenceRun::start(seed);
     run.simulation.stop_node(run.absent, Shutdown::PowerLoss);
@@ -328,7 +328,7 @@ fn run_boot_beside_a_dead_peer(seed: u64) {
 }
 
 /// The member returns without the catalog, commits with one peer, and then loses its disk. The
-/// catalog shows one unbroken exclusion, but the other peer's takeover lacks that commit.
+/// catalog shows one unbroken exclusion, but the other peer's state transfer lacks that commit.
 fn run_disk_loss_after_a_return_without_the_store(seed: u64) {
     let mut run = AbsenceRun::start(seed);
     let [partner, bystander] = run.peers;
@@ -403,7 +403,7 @@ fn declared_loss_frees_only_undamaged_disks() {
 }
 
 #[test]
-fn failed_starts_neither_delay_an_exclusion_nor_void_its_takeovers() {
+fn failed_starts_neither_delay_an_exclusion_nor_void_its_state_transfers() {
     // Seed 37 is the first that creates a timeline between a failed start and a peer's boot.
     check_seeds(60, run_reboots_beside_a_crash_loop);
 }
@@ -414,7 +414,7 @@ fn excluded_member_commits_within_5_seconds_of_booting_beside_a_dead_peer() {
 }
 
 #[test]
-fn takeover_does_not_verify_a_member_whose_lost_disk_had_returned() {
+fn state_transfer_does_not_verify_a_member_whose_lost_disk_had_returned() {
     check_seeds(10, run_disk_loss_after_a_return_without_the_store);
 }
 

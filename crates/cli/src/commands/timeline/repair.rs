@@ -258,7 +258,7 @@ impl Repairer {
             let reset = self
                 .client
                 .get_reader()
-                .reset_witness(node, spec.id, end_lsn);
+                .reset_observed_commit(node, spec.id, end_lsn);
             let state = reset
                 .await
                 .with_context(|| format!("cannot repair the replica on log node {node}"))?;

@@ -13,7 +13,7 @@ use crate::v1::{self, log_request, log_response};
 convert_structs! {
     CompareRange => log_request::CompareRange { target, digest }
     RangeCompared => log_response::RangeCompared { target, status, difference }
-    GroupStatus => range_compared::Status { is_verified, exclusion, takeover }
+    GroupStatus => range_compared::Status { is_verified, exclusion, state_transfer }
 }
 
 convert_with! {

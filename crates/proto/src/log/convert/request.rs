@@ -31,7 +31,7 @@ convert_variants! {
         tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
             Reserve, Uploaded, Forwarded, CompareRange, WatchShard;
         custom: [GetState] = [GetState(log_request::GetState { change: None })],
-            [ResetWitness(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ResetWitnessLsn(lsn)) })],
+            [ResetObservedCommit(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ResetWitnessLsn(lsn)) })],
             [ReportLoss(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::LostLsn(lsn)) })],
             [AcceptDamage] = [GetState(log_request::GetState { change: Some(Change::AcceptDamage(v1::LogEmpty {})) })]
     }

@@ -153,7 +153,7 @@ async fn tenant_changes_no_acknowledged_byte_through_log_nodes_or_gateways() {
             let mut bodies = build_false_requests(&state, node);
             let mut refusals = vec![Refusal::UntrustedTenant(TenantId(TENANT)); bodies.len()];
             bodies.extend([
-                RequestBody::ResetWitness(Lsn(0)),
+                RequestBody::ResetObservedCommit(Lsn(0)),
                 RequestBody::ReportLoss(Lsn(999)),
                 RequestBody::AcceptDamage,
                 RequestBody::Uploaded(Lsn(1 << 30)),

@@ -5,7 +5,7 @@
 
 use stateright::Checker;
 use walbroker_core::protocol::ReplicaState;
-use walbroker_core::rules::{Exclusion, Reconciliation, Takeover, UnverifiedCause};
+use walbroker_core::rules::{Exclusion, PeerStateTransfer, Reconciliation, UnverifiedCause};
 use walbroker_core::{Lsn, NodeId};
 
 use super::{
@@ -102,14 +102,17 @@ impl Replication {
         replica.readmission.catalog_epoch = generations[node].get_exclusion_epoch();
     }
 
-    fn get_extended_takeover(&self, replica: &Replica) -> Option<Exclusion> {
-        let (takeover, generation) = (replica.disk.takeover.completed?, replica.last_exclusion);
+    fn get_extended_state_transfer(&self, replica: &Replica) -> Option<Exclusion> {
+        let (state_transfer, generation) = (
+            replica.disk.state_transfer.completed?,
+            replica.last_exclusion,
+        );
         Some(match self.defect {
-            Some(Defect::ExtendTakeoverAcrossEpochs) => Exclusion {
+            Some(Defect::ExtendStateTransferAcrossEpochs) => Exclusion {
                 generation,
-                ..takeover
+                ..state_transfer
             },
-            _ => takeover.extend_to(generation),
+            _ => state_transfer.extend_to(generation),
         })
     }
 
@@ -133,22 +136,22 @@ impl Replication {
         answer: &mut ReplicaState,
     ) {
         answer.exclusion = source.find_exclusion(donor);
-        answer.takeover = self.get_extended_takeover(source);
+        answer.takeover = self.get_extended_state_transfer(source);
     }
 
     /// Lets the unverified `replica` do without the excluded member, if `answer` permits that.
-    pub(super) fn excuse_member(
+    pub(super) fn skip_absent_member(
         &self,
         replica: &mut Replica,
         [node, donor]: [usize; 2],
         answer: &ReplicaState,
     ) {
         if let Some(mut reconciliation) = replica.reconciliation.take() {
-            let own_takeover = self.get_extended_takeover(replica);
+            let own_state_transfer = self.get_extended_state_transfer(replica);
             self.skip_member(
                 replica,
                 &mut reconciliation,
-                own_takeover,
+                own_state_transfer,
                 [node, donor],
                 answer,
             );
@@ -161,7 +164,7 @@ impl Replication {
         &self,
         replica: &Replica,
         reconciliation: &mut Reconciliation,
-        mut own_takeover: Option<Exclusion>,
+        mut own_state_transfer: Option<Exclusion>,
         [node, donor]: [usize; 2],
         answer: &ReplicaState,
     ) {
@@ -172,26 +175,31 @@ impl Replication {
         let mut answer = answer.clone();
         let mut generation = replica.generations[node];
         match self.defect {
-            Some(Defect::SkipOwnTakeover) => own_takeover = exclusion,
-            Some(Defect::TrustOwnTakeoverAfterReturn) => {
-                (exclusion, answer.takeover) = (own_takeover, None)
+            Some(Defect::SkipOwnStateTransfer) => own_state_transfer = exclusion,
+            Some(Defect::TrustOwnStateTransferAfterReturn) => {
+                (exclusion, answer.takeover) = (own_state_transfer, None)
             }
-            Some(Defect::TrustTakeoverOfEarlierDisk) => {
+            Some(Defect::TrustStateTransferOfEarlierDisk) => {
                 generation = answer.takeover.map_or(generation, |known| known.generation)
             }
-            Some(Defect::SkipTakeover) => answer.takeover = answer.exclusion,
+            Some(Defect::SkipStateTransfer) => answer.takeover = answer.exclusion,
             Some(Defect::TrustEndedExclusion) => {
-                let takeover = answer.takeover.filter(|known| known.partner == to_id(node));
-                exclusion = takeover.map(|known| known.to_partner_view(to_id(donor)));
+                let state_transfer = answer.takeover.filter(|known| known.partner == to_id(node));
+                exclusion = state_transfer.map(|known| known.to_partner_view(to_id(donor)));
             }
             _ => {}
         }
         if let Some(exclusion) = exclusion {
-            reconciliation.record_takeover(exclusion, to_id(donor), &answer);
-            if self.defect == Some(Defect::TrustOwnTakeoverOnDamagedDisk) {
+            reconciliation.record_state_transfer(exclusion, to_id(donor), &answer);
+            if self.defect == Some(Defect::TrustOwnStateTransferOnDamagedDisk) {
                 reconciliation.cause = UnverifiedCause::Rebooted;
             }
-            reconciliation.record_own_takeover(exclusion, own_takeover, to_id(donor), &answer);
+            reconciliation.record_own_state_transfer(
+                exclusion,
+                own_state_transfer,
+                to_id(donor),
+                &answer,
+            );
         }
         reconciliation.record_own_exclusion(
             generation.get_disk_generation(),
@@ -202,17 +210,17 @@ impl Replication {
             if self.defect == Some(Defect::TrustDamagedDisk) {
                 reconciliation.cause = UnverifiedCause::Rebooted;
             }
-            reconciliation.excuse_lost_member(to_id(settings.node));
+            reconciliation.skip_lost_member(to_id(settings.node));
         }
     }
 
     /// Returns whether the verified `replica` on `node` fetches from its partner.
-    pub(super) fn needs_takeover(&self, replica: &Replica, node: usize) -> bool {
+    pub(super) fn needs_state_transfer(&self, replica: &Replica, node: usize) -> bool {
         let exclusion = replica.find_exclusion(node);
-        exclusion.is_some() && exclusion != self.get_extended_takeover(replica)
+        exclusion.is_some() && exclusion != self.get_extended_state_transfer(replica)
     }
 
-    pub(super) fn start_takeover(
+    pub(super) fn start_state_transfer(
         &self,
         replica: &mut Replica,
         [node, donor]: [usize; 2],
@@ -220,7 +228,7 @@ impl Replication {
     ) {
         let Some(exclusion) = replica
             .find_exclusion(node)
-            .filter(|_| self.needs_takeover(replica, node))
+            .filter(|_| self.needs_state_transfer(replica, node))
         else {
             return;
         };
@@ -235,7 +243,7 @@ impl Replication {
             }
             _ => {}
         }
-        if (disk.takeover).record_answer(to_id(node), exclusion, to_id(donor), &answer)
+        if (disk.state_transfer).record_answer(to_id(node), exclusion, to_id(donor), &answer)
             && self.defect != Some(Defect::TakeOverWithoutPromises)
         {
             (disk.acceptor).copy_promises(&answer);
@@ -305,7 +313,8 @@ impl Replication {
                 let previous = replica.reconciliation.as_deref();
                 let cause = Reconciliation::select_boot_cause(previous, UnverifiedCause::Rebooted);
                 replica.version = state.version;
-                replica.disk.takeover = Takeover::new(replica.disk.takeover.completed);
+                replica.disk.state_transfer =
+                    PeerStateTransfer::new(replica.disk.state_transfer.completed);
                 replica.start_reconciliation(node, cause);
                 self.read_catalog(state, node);
                 self.restart_group(state, node);
@@ -475,7 +484,7 @@ const LATE_RETURN: Replication = build_model(
 );
 
 #[test]
-fn own_takeover_is_safe_on_an_undetected_old_copy() {
+fn own_state_transfer_is_safe_on_an_undetected_old_copy() {
     for model in [RESTORE, LATE_RETURN] {
         check_model(add_undetected_restore(model)).assert_properties();
     }
@@ -483,7 +492,7 @@ fn own_takeover_is_safe_on_an_undetected_old_copy() {
 
 #[test]
 #[ignore = "takes several minutes"]
-fn own_takeover_is_safe_in_larger_models() {
+fn own_state_transfer_is_safe_in_larger_models() {
     for model in [LONGER_LOG, RIVALS, RESTORE_AND_REBOOT, RETURN] {
         check_model(add_undetected_restore(model)).assert_properties();
     }
@@ -491,7 +500,7 @@ fn own_takeover_is_safe_in_larger_models() {
 
 #[test]
 #[ignore = "takes several minutes"]
-fn own_takeover_is_safe_during_a_move() {
+fn own_state_transfer_is_safe_during_a_move() {
     let settings = ExclusionSettings {
         is_omitted: is_repeated_reply,
         ..ABSENT
@@ -616,7 +625,7 @@ fn return_is_safe_across_a_reboot_and_a_wipe() {
 fn each_removed_rule_causes_a_violation() {
     for (model, defect) in [
         (LONGER_LOG, Defect::IgnoreGenerations),
-        (LONGER_LOG, Defect::SkipTakeover),
+        (LONGER_LOG, Defect::SkipStateTransfer),
         (LONGER_LOG, Defect::TakeOverBeforeFence),
         (LONGER_LOG, Defect::TakeOverWithoutLog),
         (RIVALS, Defect::TakeOverWithoutPromises),
@@ -625,17 +634,20 @@ fn each_removed_rule_causes_a_violation() {
         (RETURN, Defect::ReturnAtOnce),
         (RETURN_AND_REBOOT, Defect::ReturnAfterOnePeer),
         (TWO_WIPES, Defect::KeepLostConfirmation),
-        (add_undetected_restore(RESTORE), Defect::SkipOwnTakeover),
-        (CORRUPTION, Defect::TrustOwnTakeoverOnDamagedDisk),
+        (
+            add_undetected_restore(RESTORE),
+            Defect::SkipOwnStateTransfer,
+        ),
+        (CORRUPTION, Defect::TrustOwnStateTransferOnDamagedDisk),
         (
             add_undetected_restore(LATE_RETURN),
-            Defect::TrustOwnTakeoverAfterReturn,
+            Defect::TrustOwnStateTransferAfterReturn,
         ),
         (DECLARATION, Defect::TrustDamagedDisk),
-        (RESTART, Defect::TrustTakeoverOfEarlierDisk),
+        (RESTART, Defect::TrustStateTransferOfEarlierDisk),
         (
             RESTART_AND_SECOND_EXCLUSION,
-            Defect::ExtendTakeoverAcrossEpochs,
+            Defect::ExtendStateTransferAcrossEpochs,
         ),
     ] {
         let checker = check_model(Replication {

@@ -7,7 +7,7 @@
 
 use stateright::Checker;
 use walbroker_core::rules::{
-    Digest, Exclusion, GroupStatus, ReplicaGroup, Takeover, UnverifiedCause,
+    Digest, Exclusion, GroupStatus, PeerStateTransfer, ReplicaGroup, UnverifiedCause,
 };
 use walbroker_core::{Generation, Lsn, TermHistory, TimelineId};
 
@@ -33,7 +33,7 @@ pub(super) enum HibernationDefect {
     MatchAwakeReplica,
     TrustGroupAfterStart,
     JoinUnverified,
-    KeepTakeoverAtJoin,
+    KeepStateTransferAtJoin,
     UseLaterExclusion,
     WakeWithoutWrite,
 }
@@ -58,9 +58,9 @@ pub(super) struct StoredGroup {
 }
 
 impl StoredGroup {
-    pub(super) fn new(node: usize, takeover: Option<Exclusion>) -> Self {
+    pub(super) fn new(node: usize, state_transfer: Option<Exclusion>) -> Self {
         Self {
-            group: ReplicaGroup::new(to_id(node), get_membership(1).members, takeover),
+            group: ReplicaGroup::new(to_id(node), get_membership(1).members, state_transfer),
             joined_generation: None,
             stale_generation: None,
         }
@@ -142,7 +142,7 @@ impl Replication {
         let mut steps = Vec::new();
         for (node, replica) in state.replicas.iter().enumerate().take(3) {
             let is_quiescent = replica.version == 1
-                && !self.needs_takeover(replica, node)
+                && !self.needs_state_transfer(replica, node)
                 && (replica.reconciliation.is_none()
                     || self.has_defect(HibernationDefect::JoinUnverified));
             if replica.is_hibernating() {
@@ -154,7 +154,7 @@ impl Replication {
             let exclusion = replica.find_exclusion(node);
             // Any other comparison can only wake the replica.
             let can_change_status = group.get_unverified_cause().is_some()
-                || (exclusion.is_some() && exclusion != group.get_takeover())
+                || (exclusion.is_some() && exclusion != group.get_state_transfer())
                 || self.has_defect(HibernationDefect::UseLaterExclusion);
             let is_possible = if settings.shared_node == Some(node) {
                 state.comparison.is_none()
@@ -186,11 +186,13 @@ impl Replication {
                 let replica = &mut state.replicas[node];
                 let disk = &mut replica.disk;
                 if !self.is_shared(node) {
-                    disk.stored_group = StoredGroup::new(node, disk.takeover.completed);
-                } else if !self.has_defect(HibernationDefect::KeepTakeoverAtJoin) {
-                    disk.stored_group.group.add_replica(disk.takeover.completed);
+                    disk.stored_group = StoredGroup::new(node, disk.state_transfer.completed);
+                } else if !self.has_defect(HibernationDefect::KeepStateTransferAtJoin) {
+                    disk.stored_group
+                        .group
+                        .add_replica(disk.state_transfer.completed);
                 }
-                disk.takeover = Takeover::new(disk.takeover.completed);
+                disk.state_transfer = PeerStateTransfer::new(disk.state_transfer.completed);
                 disk.stored_group.joined_generation =
                     Some(replica.generations[node].get_disk_generation());
                 replica.reconciliation = None;
@@ -225,8 +227,14 @@ impl Replication {
         if let Some(cause) = replica.find_unverified_cause(node) {
             replica.start_reconciliation(node, cause);
         }
-        let (takeover, stored) = (&mut replica.disk.takeover, &mut replica.disk.stored_group);
-        takeover.completed = stored.group.get_takeover().or(takeover.completed);
+        let (state_transfer, stored) = (
+            &mut replica.disk.state_transfer,
+            &mut replica.disk.stored_group,
+        );
+        state_transfer.completed = stored
+            .group
+            .get_state_transfer()
+            .or(state_transfer.completed);
         stored.stale_generation = stored
             .joined_generation
             .take()
@@ -239,9 +247,9 @@ impl Replication {
         }
     }
 
-    fn find_group_takeover(&self, replica: &Replica) -> Option<Exclusion> {
-        let takeover = replica.disk.stored_group.group.get_takeover()?;
-        Some(takeover.extend_to(replica.last_exclusion))
+    fn find_group_state_transfer(&self, replica: &Replica) -> Option<Exclusion> {
+        let state_transfer = replica.disk.stored_group.group.get_state_transfer()?;
+        Some(state_transfer.extend_to(replica.last_exclusion))
     }
 
     fn answer_comparison(&self, state: &mut State) -> Option<()> {
@@ -267,7 +275,7 @@ impl Replication {
                 .get_unverified_cause()
                 .is_none(),
             exclusion: source.find_exclusion(peer),
-            takeover: self.find_group_takeover(source),
+            state_transfer: self.find_group_state_transfer(source),
         };
         let exclusion = replica.find_exclusion(node);
         let group = &mut replica.disk.stored_group.group;
@@ -289,10 +297,16 @@ impl Replication {
             self.wake_replica(state, node);
         }
         let replica = &mut state.replicas[node];
-        let (view, own_takeover) = (replica.clone(), self.find_group_takeover(replica));
+        let (view, own_state_transfer) = (replica.clone(), self.find_group_state_transfer(replica));
         let group = &mut replica.disk.stored_group.group;
         group.finish_comparison(to_id(peer), |reconciliation, answer| {
-            self.skip_member(&view, reconciliation, own_takeover, [node, peer], answer)
+            self.skip_member(
+                &view,
+                reconciliation,
+                own_state_transfer,
+                [node, peer],
+                answer,
+            )
         });
         Some(())
     }
@@ -453,7 +467,7 @@ fn each_removed_rule_causes_a_violation() {
         (add_hibernation(RESTORE, None), JoinUnverified),
         (add_hibernation(EXCLUSION, Some(0)), UseLaterExclusion),
         (restrict_to_shared_group(REBOOT), WakeWithoutWrite),
-        (restrict_to_shared_group(RESTART), KeepTakeoverAtJoin),
+        (restrict_to_shared_group(RESTART), KeepStateTransferAtJoin),
     ] {
         let checker = check_model(Replication {
             defect: Some(Defect::Hibernation(defect)),

@@ -25,7 +25,7 @@ fn reboot_does_not_wait_for_a_dead_joining_node() {
 }
 
 #[test]
-fn resumed_move_discards_no_takeover() {
+fn resumed_move_discards_no_state_transfer() {
     check_seeds(20, |seed| {
         let mut run = start_interrupted_move(seed);
         run.simulation.stop_node(run.absent, Shutdown::PowerLoss);

@@ -1,4 +1,4 @@
-//! Reboots beside an excluded member while the partner has no takeover.
+//! Reboots beside an excluded member while the partner has no state transfer.
 
 use super::*;
 
@@ -92,7 +92,7 @@ pub(super) fn start_slow_catch_up(seed: u64) -> AbsenceRun {
 }
 
 #[test]
-fn reboot_does_not_wait_for_the_takeover_of_a_lagging_partner() {
+fn reboot_does_not_wait_for_the_state_transfer_of_a_lagging_partner() {
     check_seeds(20, |seed| {
         let mut run = start_slow_catch_up(seed);
         let rebooted = run.peers[..run.rng.random_range(1..=2)].to_vec();
