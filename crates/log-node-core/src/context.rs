@@ -18,23 +18,23 @@ use walbroker_core::{
     SegmentIndex, TimelineId,
 };
 
-use super::admission::AdmissionController;
 use super::disk_queue::{BatchNumber, DiskQueue, Output};
-use super::exclusion::ExclusionState;
-use super::fetches::FetchQueue;
 use super::health::{OffloadHealth, PeerProcess, StoreHealth};
-use super::hibernation::ShardWatches;
-use super::holds::Holds;
-use super::metadata::TailExtent;
 use super::observations::Observations;
-use super::read_queue::ReadQueue;
-use super::record_cache::RecordCache;
-use super::replica::MAX_COMPARISON_COUNT;
 use super::sessions::Sessions;
-use super::tail_table::TailTable;
-use super::transfers::TransferQueue;
-use super::upload_queue::UploadQueue;
 use super::{Action, DiskUsage, Event, LogNodeSettings, NodeIdentity, SessionId, TrustedTenants};
+use crate::archive::comparison::MAX_COMPARISON_COUNT;
+use crate::archive::holds::Holds;
+use crate::archive::tail_table::TailTable;
+use crate::archive::transfers::TransferQueue;
+use crate::archive::upload_queue::UploadQueue;
+use crate::lifecycle::hibernation::ShardWatches;
+use crate::lifecycle::metadata::TailExtent;
+use crate::load::admission::AdmissionController;
+use crate::replication::exclusion::ExclusionState;
+use crate::replication::fetches::FetchQueue;
+use crate::streaming::read_queue::ReadQueue;
+use crate::streaming::record_cache::RecordCache;
 
 #[derive(Debug)]
 pub(super) struct Context {

@@ -12,13 +12,13 @@ use walbroker_core::protocol::{
 use walbroker_core::timeouts::HANDOVER_TIMEOUT;
 use walbroker_core::{Instant, NodeId, TimelineId};
 
-use super::admission::RequestCounts;
 use super::authorization::{authorize_request, is_follower_request, is_visible};
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
 use super::replica_table::ReplicaIndex;
 use super::{LogNode, SessionId};
+use crate::load::admission::RequestCounts;
 
 /// Beyond either limit, a request for an unknown timeline is refused, and its sender retries.
 const MAX_EARLY_REQUEST_COUNT: usize = 4096;

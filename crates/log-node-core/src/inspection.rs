@@ -92,8 +92,8 @@ impl LogNode {
                 .moving_timelines
                 .iter()
                 .filter_map(|&timeline| Some((timeline, self.get_membership(timeline)?)))
-                .filter(|(_, entry)| {
-                    !entry
+                .filter(|(_, membership)| {
+                    !membership
                         .iter_peers(context.node)
                         .all(|peer| context.is_peer_alive(peer))
                 })

@@ -1,45 +1,27 @@
 //! Every decision of a log node: replication, catch-up, streaming, leases, uploads and trimming.
 
-mod absence;
 mod actions;
-mod admission;
+mod archive;
 mod authorization;
-mod catalog;
-mod catch_up;
-mod chunks;
 mod context;
 mod disk_queue;
 mod dispatch;
-mod exclusion;
-mod fetches;
 mod health;
-mod hibernation;
-mod holds;
 mod inspection;
+mod lifecycle;
+mod load;
 mod log;
 mod log_versions;
-mod metadata;
 mod observations;
-mod offload;
-mod read_ahead;
-mod read_queue;
-mod record_cache;
-mod recovery;
-mod removed_disk;
 mod replica;
 mod replica_table;
+mod replication;
 mod sessions;
 mod settings;
-mod stored_history;
-mod streams;
+mod streaming;
 mod sweep;
-mod tail_substitution;
-mod tail_table;
 #[cfg(test)]
 mod tests;
-mod transfers;
-mod upload_queue;
-mod uploader;
 
 use std::time::Duration;
 
@@ -55,28 +37,28 @@ pub use walbroker_core::timeouts::TICK_INTERVAL;
 use walbroker_core::{BatchId, Instant, NodeId, TimelineId};
 
 pub use self::actions::*;
-pub use self::admission::TenantLimits;
+use self::archive::offload::Offloader;
+pub use self::archive::tail_substitution::TailSubstitution;
 pub use self::authorization::TrustedTenants;
-use self::catalog::OutdatedTimelines;
-use self::catch_up::Priority;
 use self::context::Context;
-use self::hibernation::HibernationTable;
 pub use self::inspection::RefusalCounts;
-pub use self::metadata::MetadataError;
-use self::metadata::{NodeMetadata, encode_metadata};
-use self::offload::Offloader;
-pub use self::read_ahead::{Block, ReadAhead};
-use self::read_queue::PendingRead;
-pub use self::recovery::{NodeIdentity, Startup};
-pub use self::removed_disk::find_lost_lsn;
-use self::replica::Replica;
-use self::replica_table::ReplicaTable;
-pub use self::settings::{LogNodeSettings, SettingsError};
-pub use self::stored_history::{
+use self::lifecycle::catalog::OutdatedTimelines;
+use self::lifecycle::hibernation::HibernationTable;
+pub use self::lifecycle::metadata::MetadataError;
+use self::lifecycle::metadata::{NodeMetadata, encode_metadata};
+pub use self::lifecycle::recovery::{NodeIdentity, Startup};
+pub use self::lifecycle::removed_disk::find_lost_lsn;
+pub use self::lifecycle::stored_history::{
     ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
 };
+pub use self::load::admission::TenantLimits;
+use self::replica::Replica;
+use self::replica_table::ReplicaTable;
+use self::replication::catch_up::Priority;
+pub use self::settings::{LogNodeSettings, SettingsError};
+pub use self::streaming::read_ahead::{Block, ReadAhead};
+use self::streaming::read_queue::PendingRead;
 use self::sweep::Sweep;
-pub use self::tail_substitution::TailSubstitution;
 
 /// How often requests that wait for tokens or memory are checked.
 const ADMISSION_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -445,7 +427,11 @@ impl LogNode {
     ) {
         self.wake_replica(read.timeline);
         if self.replicas.get_replica(read.timeline).is_none() {
-            return replica::refuse_read(&mut self.context, &read, Refusal::UnknownTimeline);
+            return streaming::reads::refuse_read(
+                &mut self.context,
+                &read,
+                Refusal::UnknownTimeline,
+            );
         }
         self.update_replica(read.timeline, |replica, context| {
             update(replica, context, read)

@@ -14,10 +14,10 @@ use walbroker_core::{Lsn, SegmentSize, TimelineId};
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::log_versions::LogVersions;
-use super::metadata::TailExtent;
-use super::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
 use super::replica_table::ReplicaIndex;
 use super::{Action, Event, ReadPart, ReadPlan, SessionId};
+use crate::lifecycle::metadata::TailExtent;
+use crate::streaming::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
 
 #[derive(Debug)]
 pub(super) struct Log {

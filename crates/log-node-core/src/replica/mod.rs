@@ -1,26 +1,7 @@
 //! One timeline on one log node: its consensus state, and what connects that to its [`Log`],
 //! [`CatchUp`], [`Streams`] and [`Uploader`].
 
-mod catch_up;
-mod commit;
-mod comparison;
-mod disk_budget;
-mod empty_log;
-mod failed_openings;
-mod hibernation;
 mod inspection;
-mod lifecycle;
-mod limits;
-mod progress;
-mod reads;
-mod replication;
-mod retention;
-mod silent_writer;
-mod state_transfer;
-mod streaming;
-mod tail_recovery;
-mod upload;
-mod withheld_range;
 
 use std::ops::Range;
 
@@ -31,78 +12,75 @@ use walbroker_core::rules::{Acceptor, PeerStateTransfer, Reconciliation};
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{FormatLevel, Instant, Lsn, NodeId, Term};
 
-pub(super) use self::comparison::MAX_COMPARISON_COUNT;
-use self::comparison::SegmentComparisons;
-use self::hibernation::Activity;
-pub(super) use self::reads::refuse_read;
-use self::replication::Gap;
-pub(super) use self::state_transfer::skip_absent_member;
-use super::catch_up::CatchUp;
 use super::context::Context;
 use super::disk_queue::BatchNumber;
 use super::log::Log;
-use super::streams::Streams;
-use super::uploader::Uploader;
 use super::{Event, SessionId};
+use crate::archive::comparison::SegmentComparisons;
+use crate::archive::uploader::Uploader;
+use crate::lifecycle::hibernating_replica::Activity;
+use crate::replication::catch_up::CatchUp;
+use crate::replication::writer_requests::Gap;
+use crate::streaming::streams::Streams;
 
 /// An elected term and a committed LSN that some node has held.
 #[derive(Clone, Copy, Debug, Default)]
-struct ObservedCommit {
-    term: Term,
-    lsn: Lsn,
+pub(crate) struct ObservedCommit {
+    pub(crate) term: Term,
+    pub(crate) lsn: Lsn,
 }
 
 /// The fields describe the state after all queued writes.
 #[derive(Debug)]
-pub(super) struct Replica {
-    pub(super) spec: TimelineSpec,
-    pub(super) consumer_node: Option<NodeId>,
-    acceptor: Acceptor,
+pub(crate) struct Replica {
+    pub(crate) spec: TimelineSpec,
+    pub(crate) consumer_node: Option<NodeId>,
+    pub(crate) acceptor: Acceptor,
     /// Present while the replica is unverified.
-    reconciliation: Option<Box<Reconciliation>>,
+    pub(crate) reconciliation: Option<Box<Reconciliation>>,
     /// Present once a member has been excluded.
-    state_transfer: Option<Box<PeerStateTransfer>>,
-    alarm: Option<Alarm>,
+    pub(crate) state_transfer: Option<Box<PeerStateTransfer>>,
+    pub(crate) alarm: Option<Alarm>,
 
-    log: Log,
-    page_durable_lsn: Lsn,
+    pub(crate) log: Log,
+    pub(crate) page_durable_lsn: Lsn,
     /// The disk has at least this `commit_lsn` once the queued writes are durable.
-    saved_commit_lsn: Lsn,
+    pub(crate) saved_commit_lsn: Lsn,
     /// Whether the timeline is in [`Context::commit_saves`].
-    is_save_scheduled: bool,
-    observed_commit: ObservedCommit,
+    pub(crate) is_save_scheduled: bool,
+    pub(crate) observed_commit: ObservedCommit,
     /// The part of `observed_commit` that should have arrived from the writer by now.
-    catch_up_target: ObservedCommit,
+    pub(crate) catch_up_target: ObservedCommit,
     /// Something outside the replica has changed that may make a state transfer due.
-    needs_maintenance: bool,
+    pub(crate) needs_maintenance: bool,
     /// Whether a hold has limited the last trim. Its change causes another.
-    is_trim_held: bool,
-    activity: Activity,
+    pub(crate) is_trim_held: bool,
+    pub(crate) activity: Activity,
 
     /// The last session on which the current term's winner has announced it. No other may append.
-    elected_session: Option<SessionId>,
+    pub(crate) elected_session: Option<SessionId>,
     /// The session that receives acknowledgements.
-    writer_session: Option<SessionId>,
-    last_writer_time: Instant,
+    pub(crate) writer_session: Option<SessionId>,
+    pub(crate) last_writer_time: Instant,
     /// The bytes that the writer may append without a check of its limits.
-    reserved_bytes: u64,
+    pub(crate) reserved_bytes: u64,
     /// What the tenant's rate limit has charged for `gap`, and the writer has not filled since.
-    charged_gap_bytes: u64,
+    pub(crate) charged_gap_bytes: u64,
     /// The highest term that a peer is known to have promised.
-    peer_promised_term: Term,
-    gap: Option<Box<Gap>>,
-    catch_up: Option<Box<CatchUp>>,
+    pub(crate) peer_promised_term: Term,
+    pub(crate) gap: Option<Box<Gap>>,
+    pub(crate) catch_up: Option<Box<CatchUp>>,
 
-    streams: Streams,
+    pub(crate) streams: Streams,
 
-    uploader: Uploader,
-    comparisons: SegmentComparisons,
-    withheld_range: Option<Box<Range<Lsn>>>,
+    pub(crate) uploader: Uploader,
+    pub(crate) comparisons: SegmentComparisons,
+    pub(crate) withheld_range: Option<Box<Range<Lsn>>>,
 }
 
 impl Replica {
     /// Returns the metadata write of the batch that is being sealed, if it needs one.
-    pub(super) fn seal_batch(&mut self, format_level: FormatLevel) -> Option<WriteOperation> {
+    pub(crate) fn seal_batch(&mut self, format_level: FormatLevel) -> Option<WriteOperation> {
         self.log
             .take_metadata_change()
             .then(|| WriteOperation::SetMetadata {
@@ -112,17 +90,17 @@ impl Replica {
     }
 
     /// Returns the newest batch that changes this replica.
-    pub(super) fn get_last_batch(&self) -> BatchNumber {
+    pub(crate) fn get_last_batch(&self) -> BatchNumber {
         self.log.get_last_batch()
     }
 
-    pub(super) fn handle_synced(&mut self, context: &mut Context) {
+    pub(crate) fn handle_synced(&mut self, context: &mut Context) {
         self.log.finish_batch(context, self.acceptor.end_lsn);
         self.serve_committed(context);
     }
 
     /// Runs the timeouts and retries of the replica.
-    pub(super) fn run_maintenance(&mut self, context: &mut Context) {
+    pub(crate) fn run_maintenance(&mut self, context: &mut Context) {
         self.needs_maintenance = false;
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.expire_tail_recovery(context);
@@ -133,12 +111,12 @@ impl Replica {
         self.trim_log(context);
     }
 
-    pub(super) fn request_maintenance(&mut self) {
+    pub(crate) fn request_maintenance(&mut self) {
         self.needs_maintenance = true;
     }
 
     /// Returns whether [`Self::run_maintenance`] has nothing to do until the replica next changes.
-    pub(super) fn is_quiescent(&self) -> bool {
+    pub(crate) fn is_quiescent(&self) -> bool {
         let commit_lsn = self.acceptor.commit_lsn;
         let has_task = self.needs_maintenance
             || self.reconciliation.is_some()
@@ -157,11 +135,11 @@ impl Replica {
             && !self.streams.is_behind(commit_lsn)
     }
 
-    fn is_verified(&self) -> bool {
+    pub(crate) fn is_verified(&self) -> bool {
         self.reconciliation.is_none()
     }
 
-    fn require_verified(&self) -> Result<(), Refusal> {
+    pub(crate) fn require_verified(&self) -> Result<(), Refusal> {
         if self.is_verified() {
             Ok(())
         } else {
@@ -170,18 +148,18 @@ impl Replica {
     }
 
     /// Returns the end of the committed bytes that can be read back.
-    fn get_readable_lsn(&self) -> Lsn {
+    pub(crate) fn get_readable_lsn(&self) -> Lsn {
         self.acceptor.commit_lsn.min(self.log.get_flush_lsn())
     }
 
-    fn serve_committed(&mut self, context: &mut Context) {
+    pub(crate) fn serve_committed(&mut self, context: &mut Context) {
         self.save_commit(context);
         self.advance_streams(context);
         self.maintain_upload(context);
     }
 
     /// Applies `update` to the acceptor, and queues the truncation and metadata that it implies.
-    fn update_acceptor<T>(
+    pub(crate) fn update_acceptor<T>(
         &mut self,
         context: &mut Context,
         update: impl FnOnce(&mut Acceptor) -> T,
@@ -216,7 +194,7 @@ impl Replica {
 
     /// Appends the part of `data` that the log lacks. `data` starts at `lsn`, which is at most the
     /// log's end, and belongs to the log of the current history, so the overlap is identical.
-    fn extend_log(
+    pub(crate) fn extend_log(
         &mut self,
         context: &mut Context,
         lsn: Lsn,
@@ -247,7 +225,7 @@ impl Replica {
         Ok(())
     }
 
-    fn raise_alarm(&mut self, context: &mut Context, alarm: Alarm) {
+    pub(crate) fn raise_alarm(&mut self, context: &mut Context, alarm: Alarm) {
         if self.alarm.replace(alarm) != Some(alarm) {
             context.record_event(Event::AlarmRaised {
                 timeline: self.spec.id,
@@ -256,7 +234,7 @@ impl Replica {
         }
     }
 
-    fn clear_alarm(&mut self, alarm: Alarm) {
+    pub(crate) fn clear_alarm(&mut self, alarm: Alarm) {
         self.alarm.take_if(|active| *active == alarm);
     }
 }

@@ -6,7 +6,7 @@ use walbroker_core::protocol::{Refusal, Refused, ReplyBody, RequestBody, Session
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
 use super::fixture::*;
-use crate::catalog::MAX_CHANGES_PER_TICK;
+use crate::lifecycle::catalog::MAX_CHANGES_PER_TICK;
 
 const NODE: NodeId = NODES[0];
 const TIMELINE_COUNT: usize = 3 * MAX_CHANGES_PER_TICK;

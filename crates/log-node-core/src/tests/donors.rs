@@ -4,7 +4,7 @@ use walbroker_core::Lsn;
 use walbroker_core::protocol::Fetch;
 
 use super::fixture::*;
-use crate::catch_up::{CatchUp, Priority};
+use crate::replication::catch_up::{CatchUp, Priority};
 
 #[test]
 fn catch_up_changes_its_donor_only_after_a_slow_fetch() {

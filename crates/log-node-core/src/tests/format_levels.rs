@@ -6,7 +6,7 @@ use walbroker_core::storage::{DiskVerification, StoredState, WriteOperation};
 use walbroker_core::{FormatLevel, Instant, Lsn};
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE, start_node};
-use crate::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata};
+use crate::lifecycle::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata};
 use crate::{LogNode, LogNodeSettings, Startup};
 
 /// Stores the metadata of the only replica, and returns its level.

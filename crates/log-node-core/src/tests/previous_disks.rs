@@ -8,7 +8,7 @@ use walbroker_core::{FormatLevel, Instant, Lsn, SegmentIndex, Term, TermHistory}
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE};
 use super::tail_extents::{build_empty_metadata, start_node};
-use crate::metadata::{ReplicaMetadata, decode_metadata, encode_metadata};
+use crate::lifecycle::metadata::{ReplicaMetadata, decode_metadata, encode_metadata};
 use crate::{Action, Completion, LogNode, SessionId, UploadOutcome};
 
 const SEGMENT_BYTES: u64 = 16 << 20;

@@ -6,7 +6,7 @@ use walbroker_core::{Lsn, TenantId, TimelineId};
 
 use super::fixture::TIMELINE;
 use super::hung_store::{LOCAL_BYTES, send_request, start_session};
-use crate::read_queue::{PendingRead, ReadPurpose, ReadQueue};
+use crate::streaming::read_queue::{PendingRead, ReadPurpose, ReadQueue};
 use crate::{ReadPlan, SessionId, TaskId};
 
 /// 12 sessions of one tenant request 30 reads of 1 MiB, one session after another, and no read

@@ -9,7 +9,7 @@ use walbroker_core::{Lsn, NodeId, StreamEpoch, Term, TermHistory, WriterId};
 use super::fixture::*;
 use super::tail_extents::build_empty_metadata;
 use crate::find_lost_lsn;
-use crate::metadata::{ReplicaMetadata, decode_metadata, encode_metadata};
+use crate::lifecycle::metadata::{ReplicaMetadata, decode_metadata, encode_metadata};
 
 #[test]
 fn tail_of_a_removed_node_is_lost_only_if_its_peers_have_forgotten_its_writer() {

@@ -11,7 +11,7 @@ use walbroker_core::{Generation, Lsn};
 use walbroker_health::{Cause, Finding};
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE};
-use crate::metadata::{ReplicaMetadata, TailExtent, decode_metadata};
+use crate::lifecycle::metadata::{ReplicaMetadata, TailExtent, decode_metadata};
 use crate::*;
 
 const EXTENT_COUNT: u64 = 3000;

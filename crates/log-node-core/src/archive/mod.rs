@@ -1,0 +1,13 @@
+//! Uploads, comparisons with the store, offloading and trimming.
+
+pub(crate) mod comparison;
+pub(crate) mod holds;
+pub(crate) mod offload;
+mod retention;
+pub(crate) mod tail_substitution;
+pub(crate) mod tail_table;
+pub(crate) mod transfers;
+mod upload;
+pub(crate) mod upload_queue;
+pub(crate) mod uploader;
+mod withheld_range;

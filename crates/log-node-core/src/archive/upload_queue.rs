@@ -1,0 +1,478 @@
+//! Which segment a node uploads next, how many at a time, and how much backlog it can store in time.
+//!
+//! See `journal/slow-store.md`.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use walbroker_core::protocol::UploadLimit;
+use walbroker_core::{Instant, SegmentIndex, TimelineId};
+
+use crate::WrittenSegment;
+
+/// The window shrinks once uploads take longer. It is 70% of the default `store_timeout`.
+const TARGET_DURATION: Duration = Duration::from_millis(3500);
+/// The segment size that doubles [`TARGET_DURATION`], as it doubles the timeout.
+const DURATION_UNIT_BYTES: f64 = (16 << 20) as f64;
+/// Up to this size, the initial window and one more upload are tried even if the measured rate has
+/// no room for them, because latency alone may limit it. A larger upload would risk a timeout.
+const MAX_PROBING_BYTES: u64 = 1 << 20;
+/// The divisors of `transfer_bytes` that give the window of an idle node, and the smallest one.
+const INITIAL_WINDOW_DIVISOR: u64 = 16;
+const MIN_WINDOW_DIVISOR: u64 = 128;
+/// How long the queued segments may take at the current rate. With the duration of an upload, it
+/// stays below the default `upload_stall_timeout`, and leaves time for the rate to fall.
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(4);
+/// A single failure this soon after a success is no outage.
+const SUCCESS_VALIDITY: Duration = Duration::from_secs(2);
+
+/// The next segment of a timeline. The least one starts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct WaitingUpload {
+    /// False goes first, so that a quiet timeline does not wait for the backlog of a busy one.
+    pub(crate) follows_upload: bool,
+    pub(crate) commit_time: Instant,
+    pub(crate) timeline: TimelineId,
+    pub(crate) byte_count: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ActiveUpload {
+    byte_count: u64,
+    start_time: Instant,
+    /// [`UploadQueue::byte_micros`] at `start_time`.
+    start_byte_micros: u128,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct PendingVerification {
+    written: WrittenSegment,
+    byte_count: u64,
+    /// [`UploadQueue::verified_count`] when the segment was written.
+    start_verified_count: u64,
+}
+
+/// A congestion window over all uploads of a node.
+///
+/// A store with a long latency needs many requests in flight, and one with little bandwidth times
+/// all of them out. So the window doubles with each round trip while segments wait, and is limited
+/// to what the measured rate transfers in [`TARGET_DURATION`].
+#[derive(Debug)]
+pub(crate) struct UploadQueue {
+    waiting: BinaryHeap<Reverse<WaitingUpload>>,
+    active: FxHashMap<(TimelineId, SegmentIndex), ActiveUpload>,
+    max_active_count: usize,
+    active_bytes: u64,
+    /// The segments that await their verification. They use no memory or bandwidth.
+    verifying: FxHashMap<(TimelineId, SegmentIndex), PendingVerification>,
+    verified_count: u64,
+    has_verification_failed: bool,
+    /// The integral of `active_bytes` over time, until `integral_time`.
+    byte_micros: u128,
+    integral_time: Instant,
+    /// The limit on `active_bytes`, without the largest upload. It is at most `transfer_bytes`.
+    window_bytes: u64,
+    transfer_bytes: u64,
+    /// The mean over about one window of successful uploads, weighted by size.
+    mean_duration: Duration,
+    /// The inverse of the rate, averaged likewise while segments have been waiting.
+    seconds_per_byte: Option<f64>,
+    /// The failures since the last success.
+    failure_count: u32,
+    success_expiry: Instant,
+    /// The result of the last [`Self::update_limit`].
+    limit: Option<UploadLimit>,
+    /// The largest backlog at that time.
+    max_backlog_bytes: u64,
+    /// Until this time, `limit` outlasts an empty queue.
+    limit_expiry: Instant,
+}
+
+impl UploadQueue {
+    pub(crate) fn new(transfer_bytes: u64, max_active_count: usize) -> Self {
+        Self {
+            waiting: BinaryHeap::new(),
+            active: FxHashMap::default(),
+            max_active_count,
+            active_bytes: 0,
+            verifying: FxHashMap::default(),
+            verified_count: 0,
+            has_verification_failed: false,
+            byte_micros: 0,
+            integral_time: Instant::ZERO,
+            window_bytes: transfer_bytes / INITIAL_WINDOW_DIVISOR,
+            transfer_bytes,
+            mean_duration: Duration::ZERO,
+            seconds_per_byte: None,
+            failure_count: 0,
+            success_expiry: Instant::ZERO,
+            limit: None,
+            max_backlog_bytes: 0,
+            limit_expiry: Instant::ZERO,
+        }
+    }
+
+    pub(super) fn is_active(&self, timeline: TimelineId, segment: SegmentIndex) -> bool {
+        let key = (timeline, segment);
+        self.active.contains_key(&key) || self.verifying.contains_key(&key)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.active.is_empty() && self.verifying.is_empty()
+    }
+
+    pub(crate) fn get_limit(&self) -> Option<UploadLimit> {
+        self.limit
+    }
+
+    /// Returns whether a writer is slowed. There is a limit whenever a segment waits, however briefly.
+    pub(crate) fn is_limit_exceeded(&self) -> bool {
+        self.limit
+            .is_some_and(|limit| self.max_backlog_bytes > limit.backlog_bytes)
+    }
+
+    pub(crate) fn iter_waiting_timelines(&self) -> impl Iterator<Item = TimelineId> {
+        self.waiting.iter().map(|upload| upload.0.timeline)
+    }
+
+    pub(super) fn push_upload(&mut self, upload: WaitingUpload) {
+        self.waiting.push(Reverse(upload));
+    }
+
+    /// Returns the timeline that may start one upload now.
+    pub(crate) fn pop_admissible(&mut self) -> Option<TimelineId> {
+        if !self.is_next_admissible() {
+            return None;
+        }
+        self.waiting.pop().map(|upload| upload.0.timeline)
+    }
+
+    fn is_next_admissible(&self) -> bool {
+        let Some(&Reverse(WaitingUpload { byte_count, .. })) = self.waiting.peek() else {
+            return false;
+        };
+        // The largest upload is exempt, so that any size proceeds, and small ones pass beside it.
+        let excess_bytes = (self.active_bytes + byte_count).saturating_sub(self.window_bytes);
+        let mut sizes = self.active.values().map(|upload| upload.byte_count);
+        self.active.len() < self.max_active_count
+            && (byte_count >= excess_bytes || sizes.any(|size| size >= excess_bytes))
+    }
+
+    pub(super) fn start_upload(
+        &mut self,
+        now: Instant,
+        timeline: TimelineId,
+        segment: SegmentIndex,
+        byte_count: u64,
+    ) {
+        self.advance_integral(now);
+        self.active_bytes += byte_count;
+        let upload = ActiveUpload {
+            byte_count,
+            start_time: now,
+            start_byte_micros: self.byte_micros,
+        };
+        self.active.insert((timeline, segment), upload);
+    }
+
+    pub(crate) fn start_verification(&mut self, now: Instant, written: WrittenSegment) {
+        let (timeline, segment) = (written.timeline, written.segment);
+        if let Some(&upload) = self.active.get(&(timeline, segment)) {
+            self.finish_upload(now, timeline, segment, false);
+            let pending = PendingVerification {
+                written,
+                byte_count: upload.byte_count,
+                start_verified_count: self.verified_count,
+            };
+            self.verifying.insert((timeline, segment), pending);
+        }
+    }
+
+    /// Returns a segment that awaits its verification, if none has succeeded since it was written.
+    /// Its failure is then no evidence against the object.
+    pub(super) fn find_unanswered_segment(
+        &self,
+        timeline: TimelineId,
+        segment: SegmentIndex,
+    ) -> Option<WrittenSegment> {
+        let pending = self.verifying.get(&(timeline, segment))?;
+        (pending.start_verified_count == self.verified_count).then_some(pending.written)
+    }
+
+    pub(crate) fn finish_upload(
+        &mut self,
+        now: Instant,
+        timeline: TimelineId,
+        segment: SegmentIndex,
+        has_failed: bool,
+    ) {
+        if self.verifying.remove(&(timeline, segment)).is_some() {
+            self.verified_count += u64::from(!has_failed);
+            self.has_verification_failed = has_failed;
+        }
+        let Some(upload) = self.active.remove(&(timeline, segment)) else {
+            return;
+        };
+        self.advance_integral(now);
+        let window_bytes = if has_failed {
+            self.failure_count = self.failure_count.saturating_add(1);
+            self.window_bytes
+                .min(self.active_bytes)
+                .saturating_sub(upload.byte_count)
+        } else {
+            (self.failure_count, self.success_expiry) = (0, now + SUCCESS_VALIDITY);
+            let duration = now - upload.start_time;
+            let weight = upload.byte_count as f64 / self.active_bytes.max(self.window_bytes) as f64;
+            self.mean_duration =
+                self.mean_duration.mul_f64(1.0 - weight) + duration.mul_f64(weight);
+            // The mean bytes in flight during the upload.
+            let shared_bytes = (self.byte_micros - upload.start_byte_micros)
+                .checked_div(duration.as_micros())
+                .map_or(self.active_bytes, |byte_count| byte_count as u64);
+            let sample = duration.as_secs_f64() / shared_bytes as f64;
+            let mean = self.seconds_per_byte.unwrap_or(sample);
+            self.seconds_per_byte =
+                (!self.waiting.is_empty()).then_some(mean + weight * (sample - mean));
+            self.compute_window(upload, duration, shared_bytes)
+        };
+        self.window_bytes = window_bytes.clamp(
+            self.transfer_bytes / MIN_WINDOW_DIVISOR,
+            self.transfer_bytes,
+        );
+        self.active_bytes -= upload.byte_count;
+    }
+
+    /// Recomputes the limit from `backlogs`, the unstored bytes of each waiting timeline.
+    ///
+    /// There is none while uploads or their verifications fail: slower writers would not end an
+    /// outage, and the disk budget limits them.
+    pub(crate) fn update_limit(&mut self, now: Instant, backlogs: Vec<u64>) {
+        // A segment that the current tick has queued may not have to wait at all.
+        let is_saturated = !self.is_next_admissible();
+        self.max_backlog_bytes = backlogs
+            .iter()
+            .copied()
+            .max()
+            .filter(|_| is_saturated)
+            .unwrap_or(0);
+        let is_failing = self.has_verification_failed
+            || self.failure_count > u32::from(now < self.success_expiry);
+        if is_failing || self.max_backlog_bytes == 0 {
+            self.limit
+                .take_if(|_| is_failing || now >= self.limit_expiry);
+            return;
+        }
+        // While a lease is being confirmed or moved, its timeline is not in the queue.
+        self.limit_expiry = now + self.mean_duration;
+        // By Little's law. An upload that is overdue lowers the rate before it has finished.
+        let min_duration = self.mean_duration.max(Duration::from_millis(1));
+        let queue_bytes: u64 = self
+            .active
+            .values()
+            .map(|upload| {
+                let duration = min_duration.max(now - upload.start_time);
+                (upload.byte_count as f64 * MAX_QUEUE_DURATION.div_duration_f64(duration)) as u64
+            })
+            .sum();
+        // New uploads look fast while the window grows into a limited bandwidth.
+        let measured_bytes = self.seconds_per_byte.map_or(u64::MAX, |seconds| {
+            (MAX_QUEUE_DURATION.as_secs_f64() / seconds) as u64
+        });
+        let verifying_bytes: u64 = self
+            .verifying
+            .values()
+            .map(|pending| pending.byte_count)
+            .sum();
+        let total_bytes = self.active_bytes + verifying_bytes + queue_bytes.min(measured_bytes);
+        self.limit = Some(UploadLimit {
+            backlog_bytes: compute_fair_limit(total_bytes, backlogs),
+            upload_millis: self
+                .mean_duration
+                .as_millis()
+                .try_into()
+                .unwrap_or(u32::MAX),
+        });
+    }
+
+    fn advance_integral(&mut self, now: Instant) {
+        let duration = now - std::mem::replace(&mut self.integral_time, now);
+        self.byte_micros += u128::from(self.active_bytes) * duration.as_micros();
+    }
+
+    /// Returns the window after `upload` has succeeded.
+    fn compute_window(&self, upload: ActiveUpload, duration: Duration, shared_bytes: u64) -> u64 {
+        let target = TARGET_DURATION.mul_f64(1.0 + upload.byte_count as f64 / DURATION_UNIT_BYTES);
+        let mut target_bytes = (shared_bytes as f64 * target.div_duration_f64(duration)) as u64;
+        let initial_bytes = self.transfer_bytes / INITIAL_WINDOW_DIVISOR;
+        if upload.byte_count <= MAX_PROBING_BYTES {
+            let probing_bytes = if duration < target { shared_bytes } else { 0 };
+            target_bytes = target_bytes.max(probing_bytes.max(initial_bytes) + upload.byte_count);
+        }
+        let needed_bytes = if self.waiting.is_empty() {
+            // A window that is not in use is no evidence of what the store can take now.
+            self.window_bytes
+                .min(initial_bytes.max(2 * self.active_bytes))
+        } else {
+            self.window_bytes + upload.byte_count
+        };
+        needed_bytes.min(target_bytes.saturating_sub(upload.byte_count))
+    }
+}
+
+/// Returns the max-min fair share of `total_bytes`: the backlogs below it stay as they are, and the
+/// others divide the rest equally.
+fn compute_fair_limit(mut total_bytes: u64, mut backlogs: Vec<u64>) -> u64 {
+    backlogs.sort_unstable();
+    let mut share_bytes = total_bytes;
+    for (index, &backlog_bytes) in backlogs.iter().enumerate() {
+        share_bytes = total_bytes / (backlogs.len() - index) as u64;
+        if backlog_bytes >= share_bytes {
+            break;
+        }
+        total_bytes -= backlog_bytes;
+    }
+    share_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_UPLOAD_COUNT: usize = 256;
+    const TRANSFER_BYTES: u64 = 32 << 20;
+    const STEP: Duration = Duration::from_millis(10);
+
+    /// Uploads without pause for a minute, to a store whose requests share `bytes_per_second` and
+    /// then take `latency`. Returns the rate, the longest request and the peak bytes in flight.
+    fn measure_uploads(
+        byte_count: u64,
+        latency: Duration,
+        bytes_per_second: u64,
+    ) -> (u64, Duration, u64) {
+        let (mut queue, timeline) = (
+            UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT),
+            TimelineId::from(1),
+        );
+        let waiting = WaitingUpload {
+            follows_upload: false,
+            commit_time: Instant::ZERO,
+            timeline,
+            byte_count,
+        };
+        queue.push_upload(waiting);
+        // Each request's segment, start time, unsent bytes, and time of its last byte.
+        let mut requests = Vec::new();
+        let (mut segment, mut stored_bytes) = (SegmentIndex(0), 0);
+        let (mut max_duration, mut peak_bytes) = (Duration::ZERO, 0);
+        for now in (0..6000).map(|step| Instant::ZERO + STEP * step) {
+            while queue.pop_admissible().is_some() {
+                queue.start_upload(now, timeline, segment, byte_count);
+                requests.push((segment, now, byte_count, now));
+                segment = segment.next();
+                queue.push_upload(waiting);
+            }
+            peak_bytes = peak_bytes.max(queue.active_bytes);
+            let sender_count = requests.iter().filter(|request| request.2 > 0).count() as u64;
+            requests.retain_mut(|(segment, start_time, unsent_bytes, send_time)| {
+                if *unsent_bytes > 0 {
+                    *unsent_bytes -= (*unsent_bytes).min(bytes_per_second / 100 / sender_count);
+                    *send_time = now;
+                } else if now - *send_time >= latency {
+                    queue.finish_upload(now, timeline, *segment, false);
+                    stored_bytes += byte_count;
+                    max_duration = max_duration.max(now - *start_time);
+                    return false;
+                }
+                true
+            });
+        }
+        (stored_bytes / 60, max_duration, peak_bytes)
+    }
+
+    #[test]
+    fn window_follows_the_latency_within_the_memory_limit() {
+        for (byte_count, latency_ms, min_rate) in [
+            (64 << 10, 200, 70 << 20),
+            (64 << 10, 1000, 14 << 20),
+            (1 << 20, 2000, 8 << 20),
+            (16 << 20, 1000, 40 << 20),
+        ] {
+            let latency = Duration::from_millis(latency_ms);
+            let (rate, _, peak_bytes) = measure_uploads(byte_count, latency, 1 << 40);
+            assert!(rate >= min_rate, "{byte_count} {latency:?}: {rate}");
+            assert!(peak_bytes <= TRANSFER_BYTES + byte_count);
+        }
+    }
+
+    #[test]
+    fn limited_bandwidth_is_used_without_a_timeout() {
+        for (byte_count, bandwidth, timeout_seconds) in [
+            (64 << 10, 512 << 10, 5),
+            (64 << 10, 2 << 20, 5),
+            (1 << 20, 2 << 20, 5),
+            (16 << 20, 3 << 20, 10),
+            (16 << 20, 5 << 20, 10),
+        ] {
+            let (rate, max_duration, _) = measure_uploads(byte_count, STEP, bandwidth);
+            let timeout = Duration::from_secs(timeout_seconds);
+            assert!(
+                rate >= bandwidth / 10 * 8 && max_duration < timeout,
+                "{byte_count} {bandwidth}: {rate} {max_duration:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn segment_that_can_start_at_once_sets_no_limit() {
+        let mut queue = UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT);
+        queue.push_upload(WaitingUpload {
+            follows_upload: false,
+            commit_time: Instant::ZERO,
+            timeline: TimelineId::from(0),
+            byte_count: 1024,
+        });
+        queue.update_limit(Instant::ZERO, vec![1024]);
+        assert!(queue.get_limit().is_none() && !queue.is_limit_exceeded());
+    }
+
+    #[test]
+    fn failed_verification_lifts_the_limit_although_puts_succeed() {
+        let (mut queue, now, timeline) = (
+            UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT),
+            Instant::ZERO,
+            0.into(),
+        );
+        queue.push_upload(WaitingUpload {
+            follows_upload: true,
+            commit_time: now,
+            timeline,
+            byte_count: TRANSFER_BYTES,
+        });
+        (0..10).for_each(|index| {
+            queue.start_upload(now, timeline, SegmentIndex(index), TRANSFER_BYTES)
+        });
+        for (segment, has_failed) in (0..).map(SegmentIndex).zip([false, true, false]) {
+            let digest = Default::default();
+            queue.start_verification(
+                now,
+                WrittenSegment {
+                    timeline,
+                    segment,
+                    digest,
+                },
+            );
+            queue.finish_upload(now, timeline, segment, has_failed);
+            queue.update_limit(now, vec![10 * TRANSFER_BYTES]);
+            assert_eq!(queue.get_limit().is_none(), has_failed);
+        }
+    }
+
+    #[test]
+    fn only_the_largest_backlogs_exceed_the_fair_limit() {
+        assert_eq!(compute_fair_limit(100, vec![500, 4, 6, 70]), 45);
+        assert_eq!(compute_fair_limit(100, vec![30, 10]), 90);
+        assert_eq!(compute_fair_limit(100, vec![60; 4]), 25);
+    }
+}

@@ -1,0 +1,302 @@
+//! Following the catalog: creating, moving and deleting replicas.
+//!
+//! A large change is applied over many ticks, so that it delays no commit. A request first applies
+//! the change of its own timeline, so no client or peer sees the difference.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use walbroker_catalog::{Catalog, ConsumerSpec};
+use walbroker_core::protocol::{ReplicaState, Request, RequestBody};
+use walbroker_core::rules::UnverifiedCause;
+use walbroker_core::timeouts::HANDOVER_TIMEOUT;
+use walbroker_core::{Instant, TimelineId};
+
+use crate::LogNode;
+use crate::disk_queue::BatchNumber;
+use crate::replica::Replica;
+
+/// With the registrations and reports that they cause, these take about 10 ms.
+pub(crate) const MAX_CHANGES_PER_TICK: usize = 1024;
+
+/// The timelines whose replica, or its absence, may differ from the catalog.
+#[derive(Debug, Default)]
+pub(crate) struct OutdatedTimelines {
+    /// The last is next, so a small change does not wait for a large one.
+    timelines: Vec<TimelineId>,
+    /// The replicas that have moved away and are comparing segments. Until then, each acts like one
+    /// whose node has not yet read the catalog.
+    moved_timelines: BTreeSet<TimelineId>,
+    /// The write that holds the last applied part.
+    batch: BatchNumber,
+    /// Whether the change includes the recovery of a restored store.
+    has_recovery: bool,
+    /// Whether this disk has taken part in the recovery, which records damage if it has reason to.
+    pub(crate) is_store_recovered: bool,
+}
+
+impl OutdatedTimelines {
+    /// Returns why a replica that the change adds is unverified: the disk may have been judged by a
+    /// restored catalog, and an earlier disk may then have held that replica.
+    fn find_unverified_cause(&self) -> Option<UnverifiedCause> {
+        self.has_recovery.then_some(if self.is_store_recovered {
+            UnverifiedCause::Rebooted
+        } else {
+            UnverifiedCause::DiskUnverified
+        })
+    }
+}
+
+impl LogNode {
+    /// Creates, updates and deletes replicas to match `catalog`.
+    ///
+    /// The driver passes only catalogs of a chain that has [`crate::read_catalog_position`]. Such a
+    /// chain has created every replica, so it lacks one only through a deletion or a move.
+    pub fn handle_catalog(&mut self, now: Instant, catalog: &Catalog) {
+        let context = &mut self.context;
+        context.now = now;
+        if catalog.get_format_level() > context.format_level {
+            context.format_level = catalog.get_format_level();
+            context.save_metadata();
+        }
+        context.apply_catalog_generations(catalog);
+        let previous = self.applied_catalog.take();
+        // A cached catalog can be older than the disk.
+        if catalog.get_version() >= self.context.catalog_version {
+            self.outdated.has_recovery =
+                catalog.get_recovery_version() > self.context.catalog_version;
+            self.apply_holds(catalog, previous.as_ref());
+            self.reset_returned_consumers(catalog, previous.as_ref());
+            self.context.catalog_version = catalog.get_version();
+            self.catalog_batch_id = catalog.get_batch_id();
+            self.applied_catalog = Some(catalog.clone());
+            self.mark_outdated_timelines(catalog, previous.as_ref());
+            // A starting node must have every replica before it marks them unverified. After a
+            // recovery, the write that stores `catalog_version` must mark those that it adds.
+            let is_atomic = previous.is_none() || self.outdated.has_recovery;
+            self.apply_outdated_timelines(if is_atomic {
+                usize::MAX
+            } else {
+                MAX_CHANGES_PER_TICK
+            });
+        }
+        self.former_owners
+            .retain(|_, move_time| now - *move_time < HANDOVER_TIMEOUT);
+        if previous.is_none_or(|previous| !previous.iter_shards().eq(catalog.iter_shards())) {
+            self.apply_consumers(catalog);
+        }
+        let reports: Vec<_> = std::mem::take(&mut self.deferred_reports)
+            .into_values()
+            .collect();
+        self.route_reports(&reports);
+        self.release_early_requests();
+    }
+
+    /// Applies the changes to another consumer and back, which leave the spec equal. They must share
+    /// a write with the new `catalog_version`, or a restart would miss or repeat them.
+    fn reset_returned_consumers(&mut self, catalog: &Catalog, previous: Option<&Catalog>) {
+        let empty = Catalog::default();
+        for timeline in
+            catalog.list_consumer_changes(previous.unwrap_or(&empty), self.context.catalog_version)
+        {
+            self.wake_replica(timeline);
+            if let (Some(spec), Some(replica)) = (
+                catalog.get_timeline(timeline),
+                self.replicas.get_replica(timeline),
+            ) && replica.spec.consumer == spec.consumer
+            {
+                let node = catalog.get_consumer_node(spec.consumer);
+                self.replicas.update_replica(timeline, |replica| {
+                    replica.change_consumer(&mut self.context, spec.consumer, node)
+                });
+            }
+        }
+    }
+
+    /// Clears the claim of a peer that has not applied the last consumer change of `timeline`.
+    pub(crate) fn clear_outdated_claim(&self, timeline: TimelineId, peer_state: &mut ReplicaState) {
+        if let (Some(catalog), Some(peer_version)) =
+            (&self.applied_catalog, peer_state.catalog_version)
+            && catalog
+                .get_consumer_version(timeline)
+                .is_some_and(|version| version.0 > peer_version)
+        {
+            peer_state.stream_epoch = Default::default();
+        }
+    }
+
+    fn apply_consumers(&mut self, catalog: &Catalog) {
+        // The catalog's own lookup is too slow to repeat for every replica.
+        let owners: FxHashMap<_, _> = catalog
+            .iter_shards()
+            .map(|shard| (ConsumerSpec::Shard(shard.id), shard.owner))
+            .collect();
+        let may_be_outdated = |replica: &Replica| {
+            replica
+                .consumer_node
+                .is_none_or(|node| owners.get(&replica.spec.consumer) != Some(&node))
+        };
+        self.replicas.update_matching(may_be_outdated, |replica| {
+            let (consumer, previous) = (replica.spec.consumer, replica.consumer_node);
+            replica.consumer_node = catalog.get_consumer_node(consumer);
+            if let Some(node) = previous.filter(|_| previous != replica.consumer_node) {
+                self.former_owners
+                    .insert((consumer, node), self.context.now);
+            }
+        });
+    }
+
+    /// With `previous`, the cost follows the changes and not the number of replicas.
+    fn mark_outdated_timelines(&mut self, catalog: &Catalog, previous: Option<&Catalog>) {
+        let mut timelines = Vec::new();
+        if previous.is_none() {
+            timelines.extend(self.replicas.iter_replicas().map(|replica| replica.spec.id));
+            timelines.extend(
+                self.hibernating
+                    .iter_records()
+                    .map(|(timeline, _)| timeline),
+            );
+        }
+        let empty = Catalog::default();
+        let specs = catalog.iter_changed_specs(previous.unwrap_or(&empty));
+        timelines.extend(
+            specs
+                .filter(|spec| spec.membership.contains(self.identity.node))
+                .map(|spec| spec.id),
+        );
+        self.outdated.timelines.extend(timelines.into_iter().rev());
+    }
+
+    /// Applies the next part of a large change, once the previous one is durable. The deletions of
+    /// many parts would otherwise share one write with the commits.
+    pub(crate) fn continue_catalog_change(&mut self) {
+        let is_durable = self
+            .context
+            .disk
+            .find_waiting_outputs(self.outdated.batch)
+            .is_none();
+        if is_durable && !self.outdated.timelines.is_empty() {
+            self.apply_outdated_timelines(MAX_CHANGES_PER_TICK);
+        }
+        if is_durable {
+            for timeline in std::mem::take(&mut self.outdated.moved_timelines) {
+                self.apply_timeline(timeline);
+            }
+        }
+    }
+
+    /// Applies the outstanding changes of the timelines that `requests` name.
+    pub(crate) fn apply_requested_timelines(&mut self, requests: &[Request]) {
+        if !self.outdated.timelines.is_empty() {
+            for request in requests {
+                // Consumers send it for all timelines of a mass deletion.
+                if !matches!(request.body, RequestBody::Unsubscribe(_)) {
+                    self.apply_timeline(request.timeline);
+                }
+            }
+        }
+    }
+
+    fn apply_outdated_timelines(&mut self, max_count: usize) {
+        for _ in 0..max_count {
+            let Some(timeline) = self.outdated.timelines.pop() else {
+                break;
+            };
+            self.apply_timeline(timeline);
+        }
+        self.outdated.batch = self.context.metadata_batch;
+        if self.outdated.timelines.is_empty()
+            && let Some(catalog) = &self.applied_catalog
+        {
+            let exclusions = self.context.exclusion.list_applied_exclusions();
+            self.context.apply_catalog_nodes(catalog);
+            self.outdated.timelines.shrink_to_fit();
+            if exclusions != self.context.exclusion.list_applied_exclusions() {
+                self.store_applied_exclusions();
+            }
+        }
+    }
+
+    /// Stores the exclusions in one batch with the replicas that may predate them.
+    fn store_applied_exclusions(&mut self) {
+        let context = &mut self.context;
+        let unstored = self
+            .replicas
+            .iter_replicas()
+            .filter(|replica| replica.is_unstored_during_exclusion(context));
+        for timeline in Vec::from_iter(unstored.map(|replica| replica.spec.id)) {
+            self.replicas
+                .update_replica(timeline, |replica| replica.store_replica(context));
+        }
+        context.save_metadata();
+    }
+
+    /// Makes the replica of `timeline` match `applied_catalog`. It is idempotent.
+    fn apply_timeline(&mut self, timeline: TimelineId) {
+        if let (Some(record), Some(catalog)) =
+            (self.hibernating.get_record(timeline), &self.applied_catalog)
+        {
+            let spec = catalog.get_timeline(timeline);
+            if spec == Some(&record.decode_metadata().spec) {
+                let context = &mut self.context;
+                return context
+                    .observations
+                    .track_timeline(context.now, timeline, spec);
+            }
+            self.wake_replica(timeline);
+        }
+        let (context, Some(catalog)) = (&mut self.context, &self.applied_catalog) else {
+            return;
+        };
+        let spec = catalog
+            .get_timeline(timeline)
+            .filter(|spec| spec.membership.contains(context.node));
+        context
+            .observations
+            .track_timeline(context.now, timeline, spec);
+        if let (Some(spec), Some(replica)) = (spec, self.replicas.get_replica(timeline))
+            && replica.spec.consumer != spec.consumer
+        {
+            let node = catalog.get_consumer_node(spec.consumer);
+            self.replicas.update_replica(timeline, |replica| {
+                replica.change_consumer(context, spec.consumer, node)
+            });
+        }
+        match (spec, self.replicas.get_replica(timeline)) {
+            (None, None) => return,
+            (None, Some(_)) => {
+                let mut may_discard = true;
+                if catalog.get_timeline(timeline).is_some() {
+                    self.replicas.update_replica(timeline, |replica| {
+                        may_discard = replica.prepare_discard(context)
+                    });
+                }
+                if !may_discard {
+                    self.outdated.moved_timelines.insert(timeline);
+                    return;
+                }
+                let replica = self.replicas.remove_replica(timeline);
+                replica
+                    .expect("the table has the replica")
+                    .delete_replica(context);
+            }
+            (Some(spec), Some(replica))
+                if replica.spec.membership.version >= spec.membership.version =>
+            {
+                return;
+            }
+            (Some(spec), Some(_)) => {
+                self.replicas.update_replica(timeline, |replica| {
+                    replica.change_membership(context, spec.membership)
+                });
+            }
+            (Some(spec), None) => self.replicas.insert_replica(|index| {
+                let mut replica =
+                    Replica::create(context, index, spec, self.outdated.find_unverified_cause());
+                replica.consumer_node = catalog.get_consumer_node(spec.consumer);
+                replica
+            }),
+        }
+        context.save_metadata();
+    }
+}

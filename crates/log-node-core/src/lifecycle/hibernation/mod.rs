@@ -1,0 +1,130 @@
+//! Idle replicas, which cost no stream, report or broker entry, and no message in a failure.
+//!
+//! A hibernating replica is only its stored metadata, and wakes as it would restart. That is the
+//! node's own choice of representation, and needs no agreement with its peers. The batch that stores
+//! a group's status has, or follows, the write of every replica that has joined or left that group.
+
+mod comparison;
+mod digest_map;
+mod notices;
+mod table;
+
+use walbroker_core::TimelineId;
+use walbroker_core::coverage::mark_branch;
+use walbroker_core::progress::Progress;
+use walbroker_core::protocol::{RequestBody, SessionRole};
+use walbroker_core::storage::WriteOperation;
+
+pub(crate) use self::notices::ShardWatches;
+pub(crate) use self::table::{HibernationTable, Record};
+use super::catalog::MAX_CHANGES_PER_TICK;
+use crate::LogNode;
+use crate::authorization::is_visible;
+use crate::replica::Replica;
+use crate::replica_table::Slice;
+
+impl LogNode {
+    /// Returns the progress of the replica of `timeline` if it hibernates, and so publishes none.
+    pub fn find_hibernating_progress(&self, timeline: TimelineId) -> Option<Progress> {
+        self.hibernating.find_progress(&self.context, timeline)
+    }
+
+    /// Lets the idle replicas of `slice` hibernate. Under disk pressure, those with bytes on the disk
+    /// stay awake or wake, because the offloader sees no others.
+    pub(crate) fn maintain_hibernation(&mut self, slice: Slice) {
+        let has_pressure = self.has_disk_pressure();
+        if has_pressure && self.hibernating.get_retained_bytes() > 0 {
+            mark_branch("disk_pressure_woke_replica", true);
+            self.wake_matching(MAX_CHANGES_PER_TICK, |record| {
+                record.get_retained_bytes() > 0
+            });
+        }
+        self.start_group_comparisons();
+        let Some(delay) = self.context.get_hibernation_delay() else {
+            return;
+        };
+        let idle_replicas = self.replicas.iter_quiescent(slice).filter(|replica| {
+            replica.may_hibernate(&self.context, delay)
+                && !(has_pressure && replica.get_retained_bytes() > 0)
+        });
+        let timelines = idle_replicas.map(|replica| replica.spec.id);
+        for timeline in Vec::from_iter(timelines.take(MAX_CHANGES_PER_TICK)) {
+            self.hibernate_replica(timeline);
+        }
+    }
+
+    /// Wakes the replica that `body` is for, and returns whether the request still needs handling.
+    pub(crate) fn wake_for_request(
+        &mut self,
+        role: SessionRole,
+        timeline: TimelineId,
+        body: &RequestBody,
+    ) -> bool {
+        let Some(record) = self.hibernating.get_record(timeline) else {
+            return true;
+        };
+        if !is_visible(&record.decode_metadata().spec, role) {
+            return true;
+        }
+        // Its stream has ended with the hibernation.
+        if matches!(body, RequestBody::Unsubscribe(_)) {
+            return false;
+        }
+        self.wake_replica(timeline);
+        true
+    }
+
+    /// Does nothing unless the replica of `timeline` hibernates.
+    pub(crate) fn wake_replica(&mut self, timeline: TimelineId) {
+        let context = &mut self.context;
+        let Some((metadata, record)) = self.hibernating.remove_replica(context, timeline) else {
+            return;
+        };
+        mark_branch("replica_woke", true);
+        mark_branch(
+            "unverified_replica_woke",
+            metadata.unverified_cause.is_some(),
+        );
+        let catalog = self.applied_catalog.as_ref();
+        self.replicas.insert_replica(|index| {
+            let mut replica = Replica::wake(context, index, metadata, record);
+            replica.consumer_node =
+                catalog.and_then(|catalog| catalog.get_consumer_node(replica.spec.consumer));
+            replica
+        });
+    }
+
+    /// Wakes up to `max_count` replicas. It visits every record until it has found them.
+    pub(super) fn wake_matching(&mut self, max_count: usize, predicate: impl Fn(&Record) -> bool) {
+        let records = self.hibernating.iter_records();
+        let matches = records.filter(|(_, record)| predicate(record));
+        for timeline in Vec::from_iter(matches.map(|(timeline, _)| timeline).take(max_count)) {
+            self.wake_replica(timeline);
+        }
+    }
+
+    fn hibernate_replica(&mut self, timeline: TimelineId) {
+        let context = &mut self.context;
+        // A replica that was never written exists only in the catalog, and hibernates once it is stored.
+        let is_stored = self
+            .replicas
+            .update_replica(timeline, |replica| replica.ensure_stored(context));
+        if is_stored != Some(true) {
+            return;
+        }
+        let Some(replica) = self.replicas.remove_replica(timeline) else {
+            return;
+        };
+        mark_branch("replica_hibernated", true);
+        let (metadata, record) = replica.hibernate(context);
+        context
+            .disk
+            .open_batch
+            .operations
+            .push(WriteOperation::SetMetadata {
+                timeline,
+                metadata: record.metadata.clone(),
+            });
+        self.hibernating.add_replica(context, &metadata, record);
+    }
+}

@@ -1,0 +1,144 @@
+//! Starting a node from what its disk holds.
+
+use walbroker_catalog::Catalog;
+use walbroker_core::progress::Incarnation;
+use walbroker_core::rules::UnverifiedCause;
+use walbroker_core::storage::{DiskVerification, StoredState};
+use walbroker_core::{ClusterId, Instant, NodeId};
+
+use super::hibernation::Record;
+use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata};
+use crate::archive::offload::Offloader;
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::sweep::Sweep;
+use crate::{DiskUsage, LogNode, LogNodeSettings, MetadataError};
+
+/// Who a log node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeIdentity {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+}
+
+/// What the driver has found at start-up.
+#[derive(Clone, Debug)]
+pub struct Startup {
+    pub identity: NodeIdentity,
+    pub stored: StoredState,
+    pub verification: DiskVerification,
+    pub disk_usage: DiskUsage,
+}
+
+impl LogNode {
+    /// Restores the node's replicas and brings them in line with `catalog`, which includes the
+    /// change that gave an unverified disk its generation.
+    pub fn recover(
+        now: Instant,
+        settings: LogNodeSettings,
+        startup: Startup,
+        catalog: &Catalog,
+    ) -> Result<Self, MetadataError> {
+        Self::restore_node(now, settings, startup, catalog, false)
+    }
+
+    pub(super) fn restore_node(
+        now: Instant,
+        settings: LogNodeSettings,
+        startup: Startup,
+        catalog: &Catalog,
+        is_store_recovered: bool,
+    ) -> Result<Self, MetadataError> {
+        let Startup {
+            identity,
+            stored,
+            verification,
+            disk_usage,
+        } = startup;
+        let Incarnation {
+            generation,
+            boot_count,
+        } = identity.incarnation;
+        let metadata = NodeMetadata::from_state(&stored)?;
+        // Tail recovery takes its writer ids from this sequence, so each process needs its own.
+        // The node id must be part of the input: as a seed, it can cancel a small change of the input.
+        let process_key = [identity.node.0.into(), generation.0, boot_count].map(u64::to_le_bytes);
+        let first_id = xxhash_rust::xxh3::xxh3_64(process_key.as_flattened());
+        let mut context = Context::new(settings, identity, now, disk_usage, first_id);
+        context.catalog_version = metadata.catalog_version;
+        context.format_level = metadata.format_level;
+        let mut node = Self {
+            identity,
+            context,
+            replicas: Default::default(),
+            hibernating: Default::default(),
+            applied_catalog: None,
+            outdated: Default::default(),
+            catalog_batch_id: metadata.catalog_batch_id,
+            deferred_reports: Default::default(),
+            former_owners: Default::default(),
+            sweep: Sweep::default(),
+            offloader: Offloader::new(now, settings.transfer_bytes),
+        };
+        node.context.raise_generations(
+            metadata
+                .generations
+                .into_iter()
+                .chain([(identity.node, generation)]),
+        );
+        for stored in stored.timelines {
+            let metadata = decode_metadata::<ReplicaMetadata>(&stored.metadata)?;
+            let (context, stored_range) = (&mut node.context, stored.start_lsn..stored.end_lsn);
+            if metadata.hibernation_generation.is_some() {
+                let record = Record {
+                    metadata: stored.metadata,
+                    stored_range,
+                    last_writer_time: now,
+                };
+                node.hibernating.restore_replica(context, &metadata, record);
+            } else {
+                node.replicas.insert_replica(|index| {
+                    Replica::restore(context, index, metadata, Some(stored_range))
+                });
+            }
+        }
+        node.hibernating
+            .restore_groups(&node.context, &metadata.groups);
+        let unverified_cause = match verification {
+            // A node's first disk has no predecessor whose promises it could lack.
+            _ if generation.0 <= 1 => None,
+            DiskVerification::Verified => None,
+            DiskVerification::Rebooted => Some(UnverifiedCause::Rebooted),
+            DiskVerification::Torn => Some(UnverifiedCause::Torn),
+            DiskVerification::Damaged => Some(UnverifiedCause::DiskUnverified),
+        };
+        // This precedes every wake-up, which takes the status of the replica's group.
+        if let Some(cause) = unverified_cause {
+            node.hibernating.mark_unverified(&mut node.context, cause);
+        }
+        // After damage or a recovery, a record may describe a replica that has work to do.
+        if verification == DiskVerification::Damaged
+            || is_store_recovered
+            || settings.hibernation_delay.is_none()
+        {
+            node.wake_matching(usize::MAX, |_| true);
+        }
+        node.outdated.is_store_recovered = is_store_recovered;
+        // A damaged disk may have lost replicas, which would then pass for new timelines.
+        if verification != DiskVerification::Damaged {
+            node.context
+                .restore_applied_exclusions(catalog, &metadata.applied_exclusions);
+        }
+        node.handle_catalog(now, catalog);
+        node.context.restore_admission(metadata.catalog_epoch);
+        if let Some(cause) = unverified_cause {
+            // An old disk can refer to objects that a later generation has deleted.
+            let tails = &mut node.context.tails;
+            tails.set_suspects(now, tails.list_objects());
+            node.update_all_replicas(|replica, context| replica.mark_unverified(context, cause));
+        }
+        node.initialize_statistics();
+        Ok(node)
+    }
+}

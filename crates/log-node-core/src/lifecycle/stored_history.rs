@@ -1,0 +1,347 @@
+//! What a disk says about the object store that it was used with.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use walbroker_catalog::{Catalog, CatalogPosition, ConsumerSpec, TimelineSpec};
+use walbroker_core::storage::{StoredState, TailId};
+use walbroker_core::{CatalogVersion, ClusterId, Instant, Lsn, TermHistory, TimelineId};
+
+use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata, encode_metadata};
+use crate::replica::Replica;
+use crate::{LogNode, LogNodeSettings, MetadataError, Startup};
+
+/// Returns the catalog version that the replicas on a disk reflect, or `None` for an empty disk.
+pub fn read_catalog_position(
+    cluster: ClusterId,
+    stored: &StoredState,
+) -> Result<Option<CatalogPosition>, MetadataError> {
+    let metadata = NodeMetadata::from_state(stored)?;
+    let position = CatalogPosition {
+        cluster,
+        version: metadata.catalog_version,
+        batch_id: metadata.catalog_batch_id,
+    };
+    Ok((position.version > CatalogVersion(0)).then_some(position))
+}
+
+/// What one replica can give back to a restored store, and what it needs from the store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredReplica {
+    pub spec: TimelineSpec,
+    /// The committed bytes on the disk.
+    pub committed_range: Range<Lsn>,
+    /// The LSNs of each offloaded extent, its object, and its offset there. The extents are
+    /// contiguous and end at the start of `committed_range`.
+    pub extents: Vec<(Range<Lsn>, TailId, u64)>,
+    /// The end of the log, or the start of the range that a disk of version 0.5.0 withholds.
+    pub compared_lsn: Lsn,
+    history: TermHistory,
+    peers: Vec<ReplicaSummary>,
+    end_lsn: Lsn,
+    /// The highest values in the summaries of this replica and its peers.
+    discarded_lsn: Lsn,
+    trimmed_lsn: Lsn,
+}
+
+/// What a stopped replica tells its peers. A crash loses `commit_lsn`, and a replica that was down
+/// knows nothing of later bytes, so no disk can tell by itself what the store must hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub timeline: TimelineId,
+    history: TermHistory,
+    commit_lsn: Lsn,
+    /// The first byte on the disk.
+    discarded_lsn: Lsn,
+    /// The end of the segments of which the replica has discarded a part.
+    trimmed_lsn: Lsn,
+}
+
+impl ReplicaSummary {
+    /// Returns how far this replica proves another log committed, which has `history`, and the
+    /// bytes of `uncommitted_range` after its own commit position.
+    pub fn extend_commit_lsn(&self, history: &TermHistory, uncommitted_range: Range<Lsn>) -> Lsn {
+        let Range { start, end } = uncommitted_range;
+        start.max(
+            history
+                .find_match_lsn(start, end, &self.history)
+                .min(self.commit_lsn),
+        )
+    }
+
+    /// Returns whether one of `peers` has committed the byte before `end_lsn`, and none of those shows
+    /// that it is from another term than in `history`.
+    pub fn may_have_committed(peers: &[Self], history: &TermHistory, end_lsn: Lsn) -> bool {
+        let mut peers = peers
+            .iter()
+            .filter(|peer| end_lsn <= peer.commit_lsn)
+            .peekable();
+        peers.peek().is_some() && !peers.any(|peer| history.is_contradicted(end_lsn, &peer.history))
+    }
+}
+
+impl StoredReplica {
+    /// Describes a replica that the disk does not hold.
+    pub fn new(spec: TimelineSpec) -> Self {
+        Self {
+            spec,
+            committed_range: spec.start_lsn..spec.start_lsn,
+            extents: Vec::new(),
+            compared_lsn: spec.start_lsn,
+            history: TermHistory::default(),
+            peers: Vec::new(),
+            end_lsn: spec.start_lsn,
+            discarded_lsn: spec.start_lsn,
+            trimmed_lsn: spec.start_lsn,
+        }
+    }
+
+    /// Returns what the peers pass to [`Self::merge_summary`].
+    pub fn to_summary(&self) -> ReplicaSummary {
+        ReplicaSummary {
+            timeline: self.spec.id,
+            history: self.history.clone(),
+            commit_lsn: self.committed_range.end,
+            discarded_lsn: self.discarded_lsn,
+            trimmed_lsn: self.trimmed_lsn,
+        }
+    }
+
+    /// Extends `committed_range` over the bytes that `peer` shares and knows to be committed.
+    pub fn merge_summary(&mut self, peer: &ReplicaSummary) {
+        self.committed_range.end =
+            peer.extend_commit_lsn(&self.history, self.committed_range.end..self.end_lsn);
+        self.discarded_lsn = self.discarded_lsn.max(peer.discarded_lsn);
+        self.trimmed_lsn = self.trimmed_lsn.max(peer.trimmed_lsn);
+        self.peers.push(peer.clone());
+    }
+
+    /// See [`ReplicaSummary::may_have_committed`].
+    pub fn may_be_committed(&self, end_lsn: Lsn) -> bool {
+        ReplicaSummary::may_have_committed(&self.peers, &self.history, end_lsn)
+    }
+
+    /// Returns the end of the bytes that this replica can upload, or that any has discarded.
+    pub fn get_recovery_end_lsn(&self) -> Lsn {
+        let complete_lsn = self.spec.segment_size.round_down(self.end_lsn);
+        self.committed_range
+            .end
+            .max(complete_lsn)
+            .max(self.discarded_lsn)
+    }
+
+    /// Returns whether the disk and `tails` hold all of the segment `range`, committed or not.
+    pub fn has_segment(&self, range: &Range<Lsn>, tails: &BTreeSet<TailId>) -> bool {
+        range.end <= self.end_lsn
+            && self
+                .iter_lost_ranges(tails)
+                .all(|lost| lost.end <= range.start || range.end <= lost.start)
+    }
+
+    /// Iterates over the bytes below the start of the disk that are in none of `tails`.
+    fn iter_lost_ranges(&self, tails: &BTreeSet<TailId>) -> impl Iterator<Item = Range<Lsn>> {
+        let first_lsn = self
+            .extents
+            .first()
+            .map_or(self.committed_range.start, |(extent, ..)| extent.start);
+        let lost_extents = self
+            .extents
+            .iter()
+            .filter(|(_, tail, _)| !tails.contains(tail));
+        std::iter::once(self.spec.start_lsn..first_lsn)
+            .chain(lost_extents.map(|(extent, ..)| extent.clone()))
+    }
+
+    /// Returns the parts of the segment `range` that this replica cannot serve if the store lacks
+    /// that segment, and has only `tails`. It omits bytes that no replica has discarded.
+    pub fn find_gaps(&self, range: Range<Lsn>, tails: &BTreeSet<TailId>) -> Vec<Range<Lsn>> {
+        let gaps: Vec<_> = self
+            .iter_lost_ranges(tails)
+            .chain(std::iter::once(
+                self.committed_range.end..self.discarded_lsn.max(self.trimmed_lsn),
+            ))
+            .map(|gap| gap.start.max(range.start)..gap.end.min(range.end))
+            .filter(|gap| !gap.is_empty())
+            .collect();
+        // The replicas regard this segment as uploaded, so they discard the remainder of it too.
+        if !gaps.is_empty() && range.end <= self.trimmed_lsn {
+            vec![range]
+        } else {
+            gaps
+        }
+    }
+}
+
+/// Returns the start of the first segment that a replica needs from no uploaded object. Its disk
+/// begins at `start_lsn`.
+fn find_trimmed_lsn(metadata: &ReplicaMetadata, start_lsn: Lsn) -> Lsn {
+    let first_lsn = metadata
+        .extents
+        .first()
+        .map_or(start_lsn, |extent| extent.range.start);
+    Lsn(first_lsn
+        .0
+        .next_multiple_of(metadata.spec.segment_size.to_bytes()))
+}
+
+/// Describes the replicas on a disk.
+pub fn list_stored_replicas(stored: &StoredState) -> Result<Vec<StoredReplica>, MetadataError> {
+    let replicas = stored.timelines.iter().map(|timeline| {
+        let metadata: ReplicaMetadata = decode_metadata(&timeline.metadata)?;
+        let commit_lsn = metadata
+            .acceptor
+            .commit_lsn
+            .clamp(timeline.start_lsn, timeline.end_lsn);
+        Ok(StoredReplica {
+            spec: metadata.spec,
+            committed_range: timeline.start_lsn..commit_lsn,
+            compared_lsn: metadata
+                .withheld_range
+                .as_ref()
+                .map(|range| range.start)
+                .unwrap_or(timeline.end_lsn),
+            end_lsn: timeline.end_lsn,
+            discarded_lsn: timeline.start_lsn,
+            trimmed_lsn: find_trimmed_lsn(&metadata, timeline.start_lsn),
+            history: metadata.acceptor.history,
+            peers: Vec::new(),
+            extents: metadata
+                .extents
+                .into_iter()
+                .map(|extent| (extent.range, extent.tail, extent.offset))
+                .collect(),
+        })
+    });
+    replicas.collect()
+}
+
+impl LogNode {
+    /// Like [`Self::recover`], for the first start since the store was recovered from a backup. It
+    /// forgets what describes the lost store: the uploads of the segments that the disk still holds,
+    /// and the checkpoints and claims of page servers, whose manifest chains are now shorter.
+    pub fn recover_after_restore(
+        now: Instant,
+        settings: LogNodeSettings,
+        mut startup: Startup,
+        catalog: &Catalog,
+    ) -> Result<Self, MetadataError> {
+        for timeline in &mut startup.stored.timelines {
+            let mut metadata: ReplicaMetadata = decode_metadata(&timeline.metadata)?;
+            let trimmed_lsn = find_trimmed_lsn(&metadata, timeline.start_lsn);
+            metadata.uploaded_lsn = metadata.uploaded_lsn.min(trimmed_lsn);
+            if let ConsumerSpec::Shard(_) = metadata.spec.consumer {
+                (metadata.page_durable_lsn, metadata.stream_claim) = (metadata.spec.start_lsn, 0);
+            }
+            timeline.metadata = encode_metadata(&metadata);
+        }
+        let mut node = Self::restore_node(now, settings, startup, catalog, true)?;
+        node.context.save_metadata();
+        node.update_all_replicas(Replica::save_positions);
+        Ok(node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_catalog::TimelineRequest;
+    use walbroker_catalog::testing::{build_catalog, create_timelines};
+    use walbroker_core::progress::Incarnation;
+    use walbroker_core::storage::{StoredTimeline, WriteOperation};
+    use walbroker_core::{Generation, NodeId, Term};
+
+    use super::*;
+    use crate::{DiskUsage, DiskVerification, NodeIdentity};
+
+    /// Starts a node whose disk holds `timelines`, and returns what it stores for its only replica.
+    fn recover_metadata(catalog: &Catalog, timelines: Vec<StoredTimeline>) -> ReplicaMetadata {
+        let startup = Startup {
+            identity: NodeIdentity {
+                cluster: catalog.get_cluster_id(),
+                node: NodeId(0),
+                incarnation: Incarnation {
+                    generation: Generation(2),
+                    boot_count: 0,
+                },
+            },
+            stored: StoredState {
+                node_metadata: None,
+                timelines,
+            },
+            verification: DiskVerification::Rebooted,
+            disk_usage: DiskUsage {
+                budget_bytes: 1 << 30,
+                used_bytes: 0,
+                live_bytes: 0,
+                compaction_debt: 0.0,
+            },
+        };
+        let node =
+            LogNode::recover_after_restore(Instant::ZERO, Default::default(), startup, catalog);
+        let operations = node.unwrap().poll_write_batch().unwrap();
+        let find_metadata = |operation| match operation {
+            WriteOperation::SetMetadata { metadata, .. } => {
+                Some(decode_metadata(&metadata).unwrap())
+            }
+            _ => None,
+        };
+        operations.into_iter().find_map(find_metadata).unwrap()
+    }
+
+    #[test]
+    fn unproven_bytes_may_be_committed_unless_a_peer_has_committed_another_term_there() {
+        let history = TermHistory::default().start_term(Term(1), Lsn(0));
+        let build_peer = |history: TermHistory, commit_lsn| ReplicaSummary {
+            timeline: 1.into(),
+            history,
+            commit_lsn: Lsn(commit_lsn),
+            discarded_lsn: Lsn(0),
+            trimmed_lsn: Lsn(0),
+        };
+        let pruned = || build_peer(TermHistory::default().start_term(Term(3), Lsn(200)), 300);
+        let build_replacing =
+            |commit_lsn| build_peer(history.start_term(Term(2), Lsn(99)), commit_lsn);
+        for (peers, expected) in [
+            (vec![pruned()], true),
+            (vec![pruned(), build_replacing(99)], true),
+            (vec![pruned(), build_replacing(100)], false),
+            (vec![build_peer(history.clone(), 99)], false),
+        ] {
+            let result = ReplicaSummary::may_have_committed(&peers, &history, Lsn(100));
+            assert_eq!(result, expected, "{peers:?}");
+        }
+    }
+
+    #[test]
+    fn recovery_forgets_uploads_and_checkpoints_but_keeps_the_state_of_an_external_consumer() {
+        for consumer in [None, Some(ConsumerSpec::External(NodeId(5000)))] {
+            let (mut catalog, timeline) = (build_catalog(3, 3, 1, 0), 1.into());
+            let request = TimelineRequest {
+                consumer,
+                ..TimelineRequest::new(timeline)
+            };
+            create_timelines(&mut catalog, &[request]).unwrap();
+            let [start_lsn, end_lsn] =
+                [1, 3].map(|count| Lsn(count * request.segment_size.to_bytes()));
+            let metadata = encode_metadata(&ReplicaMetadata {
+                uploaded_lsn: end_lsn,
+                page_durable_lsn: start_lsn,
+                stream_claim: 7,
+                ..recover_metadata(&catalog, Vec::new())
+            });
+            let stored = StoredTimeline {
+                timeline,
+                start_lsn,
+                end_lsn,
+                metadata,
+            };
+            let recovered = recover_metadata(&catalog, vec![stored]);
+            assert_eq!(recovered.uploaded_lsn, start_lsn);
+            let expected = consumer.map_or((0, Lsn(0)), |_| (7, start_lsn));
+            assert_eq!(
+                (recovered.stream_claim, recovered.page_durable_lsn),
+                expected
+            );
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! The fetches of one replica: when the next starts, whom it asks, and when the peers are exhausted.
+//!
+//! A replica has one fetch at a time. It decides by itself what to do with the answers.
+
+use std::time::Duration;
+
+use walbroker_core::coverage::mark_branch;
+use walbroker_core::protocol::{Fetch, RequestBody};
+use walbroker_core::timeouts::RECOVERY_ELECTION_TIMEOUT;
+use walbroker_core::{Instant, Lsn, Membership, NodeId, Term, TimelineId};
+
+use crate::SessionId;
+use crate::context::Context;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a longer fetch the next peer is tried, whose link may be faster.
+const SLOW_FETCH_DURATION: Duration = Duration::from_secs(1);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A peer's first answers can predate the commit of the missing bytes.
+const ALARM_ANSWER_COUNT: u8 = 3;
+
+/// The queue in which a fetch waits for the node's budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    Urgent,
+    /// Behind the fetches that something waits for.
+    Deferred,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    Waiting { until: Instant },
+    Queued(Priority),
+    Fetching { donor: NodeId, deadline: Instant },
+}
+
+/// Whom the next fetch asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum DonorChoice {
+    /// The peer with the fewest pending bytes. A slow peer would otherwise occupy the node's window.
+    LeastLoaded,
+    /// Once a donor has failed or has no more bytes: each peer in turn, for as long as it helps.
+    InTurn,
+    Preferred(NodeId),
+}
+
+#[derive(Debug)]
+pub(crate) struct CatchUp {
+    timeline: TimelineId,
+    step: Step,
+    donor_choice: DonorChoice,
+    donor_cursor: usize,
+    donor_end_lsn: Lsn,
+    /// Consecutive attempts that brought nothing.
+    miss_count: u32,
+    /// For each peer, the consecutive answers without a better log since the target last changed.
+    short_answer_counts: [u8; Membership::MAX_NODE_COUNT],
+    recovery_deadline: Option<Instant>,
+    /// The latest expiry of the grants of the peers that have answered a joining replica. `None` if
+    /// one is unknown, or if this replica may have granted at its membership version.
+    peer_grant_expiry: Option<Instant>,
+    /// The last writer that the unverified replica has refused, which learns when that ends.
+    pub(crate) refused_writer: Option<(SessionId, Term)>,
+}
+
+impl CatchUp {
+    pub(crate) fn new(context: &Context, timeline: TimelineId) -> Self {
+        Self {
+            timeline,
+            step: Step::Waiting { until: context.now },
+            donor_choice: DonorChoice::LeastLoaded,
+            // The hash spreads the fetches of a rebuilding node over all its peers.
+            donor_cursor: timeline.hash_with_node(context.node) as u16 as usize,
+            donor_end_lsn: Lsn(0),
+            miss_count: 0,
+            short_answer_counts: Default::default(),
+            recovery_deadline: None,
+            peer_grant_expiry: None,
+            refused_writer: None,
+        }
+    }
+
+    /// Releases the fetch and the election in flight.
+    pub(super) fn cancel_all(self, context: &mut Context) {
+        context.fetches.finish_fetch(self.timeline);
+        context.writer.close_timeline(self.timeline);
+    }
+
+    /// Returns the end of the log of the last donor.
+    pub(super) fn get_donor_end_lsn(&self) -> Lsn {
+        self.donor_end_lsn
+    }
+
+    /// Returns whether the last attempt has brought nothing.
+    pub(super) fn has_missed(&self) -> bool {
+        self.miss_count > 0
+    }
+
+    pub(super) fn is_deferred(&self) -> bool {
+        self.step == Step::Queued(Priority::Deferred)
+    }
+
+    pub(super) fn is_retry_due(&self, now: Instant) -> bool {
+        matches!(self.step, Step::Waiting { until } if now >= until)
+    }
+
+    pub(super) fn is_fetching_from(&self, peer: NodeId) -> bool {
+        matches!(self.step, Step::Fetching { donor, .. } if donor == peer)
+    }
+
+    /// Makes the next fetch ask `peer` without a delay, because its session has just opened.
+    pub(crate) fn retry_with(&mut self, context: &mut Context, peer: NodeId) {
+        if matches!(self.step, Step::Waiting { .. }) {
+            self.donor_choice = DonorChoice::Preferred(peer);
+            self.queue_fetch(context);
+        }
+    }
+
+    /// Returns whether the fetch in flight has timed out or lost its donor.
+    pub(super) fn has_fetch_failed(&self, context: &Context) -> bool {
+        matches!(self.step, Step::Fetching { donor, deadline } if context.now >= deadline || !context.is_peer_alive(donor))
+    }
+
+    fn is_fetch_slow(&self, now: Instant) -> bool {
+        matches!(self.step, Step::Fetching { deadline, .. } if now + FETCH_TIMEOUT >= deadline + SLOW_FETCH_DURATION)
+    }
+
+    /// Queues an urgent fetch, unless one is queued or in flight.
+    pub(super) fn queue_fetch(&mut self, context: &mut Context) {
+        if matches!(self.step, Step::Waiting { .. }) || self.is_deferred() {
+            self.step = Step::Queued(Priority::Urgent);
+            context.fetches.push_urgent(self.timeline);
+        }
+    }
+
+    pub(super) fn defer_fetch(&mut self, context: &mut Context, donor: NodeId) {
+        self.step = Step::Queued(Priority::Deferred);
+        context.fetches.push_deferred(donor, self.timeline);
+    }
+
+    /// Selects among the reachable `peers`. Returns `None` if the fetch has left the queue of
+    /// `priority`, or must wait for a peer.
+    pub(crate) fn select_donor(
+        &mut self,
+        context: &Context,
+        priority: Priority,
+        peers: &[NodeId],
+    ) -> Option<NodeId> {
+        if self.step != Step::Queued(priority) {
+            return None;
+        }
+        if peers.is_empty() {
+            self.step = Step::Waiting { until: context.now };
+            return None;
+        }
+        let get_peer = |cursor: usize| peers[cursor % peers.len()];
+        let compute_rank = |peer| match self.donor_choice {
+            DonorChoice::LeastLoaded => context.fetches.get_pending_bytes(peer),
+            DonorChoice::InTurn => 0,
+            DonorChoice::Preferred(preferred) => u64::from(peer != preferred),
+        };
+        self.donor_cursor = (self.donor_cursor..)
+            .take(peers.len())
+            .min_by_key(|&cursor| compute_rank(get_peer(cursor)))?;
+        Some(get_peer(self.donor_cursor))
+    }
+
+    /// Sends the queued fetch.
+    pub(crate) fn start_fetch(&mut self, context: &mut Context, donor: NodeId, fetch: Fetch) {
+        if self.is_deferred() {
+            context.fetches.start_deferred(self.timeline);
+        } else {
+            context
+                .fetches
+                .start_urgent(donor, self.timeline, fetch.max_bytes.into());
+        }
+        let deadline = context.now + FETCH_TIMEOUT;
+        self.step = Step::Fetching { donor, deadline };
+        let body = RequestBody::Fetch(Box::new(fetch));
+        context
+            .writer
+            .links_mut()
+            .send_request(donor, self.timeline, body);
+    }
+
+    pub(crate) fn record_donor_end(&mut self, end_lsn: Lsn) {
+        self.donor_end_lsn = end_lsn;
+    }
+
+    /// Ends the attempt of a replica that still needs a fetch, and whose log ends at `end_lsn`.
+    /// Returns whether the next one is queued at once. With `needs_other_answers` it asks the next
+    /// peer even after progress, because the end of a busy donor's log is never reached.
+    pub(crate) fn schedule_retry(
+        &mut self,
+        context: &mut Context,
+        has_advanced: bool,
+        end_lsn: Lsn,
+        needs_other_answers: bool,
+    ) -> bool {
+        context.fetches.finish_fetch(self.timeline);
+        self.miss_count = if has_advanced {
+            0
+        } else {
+            self.miss_count.saturating_add(1)
+        };
+        if !has_advanced || needs_other_answers || end_lsn >= self.donor_end_lsn {
+            self.donor_choice = DonorChoice::InTurn;
+            self.donor_cursor += 1;
+        } else if self.is_fetch_slow(context.now) {
+            if matches!(self.donor_choice, DonorChoice::Preferred(_)) {
+                self.donor_choice = DonorChoice::LeastLoaded;
+            }
+            self.donor_cursor += 1;
+        }
+        // The first miss only means that the other peer must be asked.
+        let delay = (MIN_RETRY_DELAY * self.miss_count.saturating_sub(1)).min(MAX_RETRY_DELAY);
+        self.step = Step::Waiting {
+            until: context.now + delay,
+        };
+        if delay.is_zero() {
+            self.queue_fetch(context);
+        }
+        delay.is_zero()
+    }
+
+    /// Counts an answer of `donor`. Returns whether every peer of `node` has now shown repeatedly
+    /// that its log is too short.
+    pub(super) fn count_answer(
+        &mut self,
+        membership: &Membership,
+        node: NodeId,
+        donor: NodeId,
+        is_short: bool,
+    ) -> bool {
+        let Some(index) = membership.find_index(donor) else {
+            return false;
+        };
+        let count = &mut self.short_answer_counts[index];
+        *count = if is_short { count.saturating_add(1) } else { 0 };
+        let mut counts = membership.iter_nodes().zip(self.short_answer_counts);
+        counts.all(|(peer, count)| peer == node || count >= ALARM_ANSWER_COUNT)
+    }
+
+    pub(super) fn reset_answer_counts(&mut self) {
+        let has_counts = self.short_answer_counts.iter().any(|&count| count > 0);
+        mark_branch("short_answers_discarded", has_counts);
+        self.short_answer_counts = Default::default();
+    }
+
+    pub(super) fn get_peer_grant_expiry(&self) -> Option<Instant> {
+        self.peer_grant_expiry
+    }
+
+    /// Starts to collect the peers' grants for a joining replica, or with `None` stops.
+    pub(crate) fn reset_peer_grants(&mut self, start_time: Option<Instant>) {
+        self.peer_grant_expiry = start_time;
+    }
+
+    pub(super) fn record_peer_grant(&mut self, now: Instant, remaining_millis: Option<u32>) {
+        self.peer_grant_expiry = self
+            .peer_grant_expiry
+            .zip(remaining_millis)
+            .map(|(known, millis)| known.max(now + Duration::from_millis(millis.into())));
+    }
+
+    pub(super) fn is_recovering_tail(&self, now: Instant) -> bool {
+        Some(now) < self.recovery_deadline
+    }
+
+    /// Returns whether the caller must stand for election, because neither peer has helped. The
+    /// election's timeout counts from `start_time`.
+    pub(super) fn start_tail_recovery(&mut self, start_time: Instant) -> bool {
+        let is_due = self.miss_count >= 2 && self.recovery_deadline.is_none();
+        if is_due {
+            self.recovery_deadline = Some(start_time + RECOVERY_ELECTION_TIMEOUT);
+        }
+        is_due
+    }
+
+    /// Abandons an election that has not completed in time, so that another can start.
+    pub(crate) fn expire_tail_recovery(&mut self, context: &mut Context) {
+        let expired = self
+            .recovery_deadline
+            .take_if(|deadline| context.now >= *deadline);
+        if expired.is_some() {
+            context.writer.close_timeline(self.timeline);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Admission of fetches, in two self-clocking windows: a reply admits the next fetch.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use walbroker_core::{NodeId, TimelineId};
+
+use crate::archive::transfers::TransferQueue;
+
+const MAX_URGENT_COUNT: usize = 1024;
+/// With a round trip of 20 ms between busy nodes, 6,667 replicas catch up in about 1.5 s. A larger
+/// window takes the processors from commits, and a smaller one leaves a second failure unprotected.
+const MAX_DEFERRED_COUNT: usize = 96;
+
+/// Urgent fetches start in order of arrival. Deferred ones are small, and nothing waits for them.
+///
+/// A message and its wake-ups cost far more than a small fetch, so deferred fetches start in cyclic
+/// order of (donor, timeline). Their window travels as one message, which is read in disk order.
+#[derive(Debug)]
+pub(crate) struct FetchQueue {
+    urgent: TransferQueue<TimelineId, TimelineId, (NodeId, u64)>,
+    /// The bytes of the urgent fetches that each donor has not answered.
+    pending_bytes: FxHashMap<NodeId, u64>,
+    waiting_deferred: BTreeSet<(NodeId, TimelineId)>,
+    active_deferred: FxHashSet<TimelineId>,
+    last_deferred: (NodeId, TimelineId),
+}
+
+impl FetchQueue {
+    /// The cycle starts at `node`, so that the nodes of a returning rack begin with different donors.
+    pub(crate) fn new(node: NodeId, max_urgent_bytes: u64) -> Self {
+        Self {
+            urgent: TransferQueue::new(MAX_URGENT_COUNT, max_urgent_bytes),
+            pending_bytes: FxHashMap::default(),
+            waiting_deferred: BTreeSet::new(),
+            active_deferred: FxHashSet::default(),
+            last_deferred: (node, TimelineId::from(0)),
+        }
+    }
+
+    pub(super) fn push_urgent(&mut self, timeline: TimelineId) {
+        self.urgent.waiting.push_back(timeline);
+    }
+
+    pub(crate) fn pop_urgent(&mut self) -> Option<TimelineId> {
+        self.urgent.pop_admissible()
+    }
+
+    pub(super) fn start_urgent(&mut self, donor: NodeId, timeline: TimelineId, byte_count: u64) {
+        self.urgent
+            .start_transfer(timeline, byte_count, (donor, byte_count));
+        *self.pending_bytes.entry(donor).or_default() += byte_count;
+    }
+
+    pub(super) fn get_pending_bytes(&self, donor: NodeId) -> u64 {
+        self.pending_bytes.get(&donor).copied().unwrap_or(0)
+    }
+
+    pub(super) fn push_deferred(&mut self, donor: NodeId, timeline: TimelineId) {
+        self.waiting_deferred.insert((donor, timeline));
+    }
+
+    pub(crate) fn pop_deferred(&mut self) -> Option<TimelineId> {
+        if self.active_deferred.len() >= MAX_DEFERRED_COUNT {
+            return None;
+        }
+        let mut later = self
+            .waiting_deferred
+            .range((Excluded(self.last_deferred), Unbounded));
+        self.last_deferred = *later.next().or(self.waiting_deferred.first())?;
+        self.waiting_deferred.remove(&self.last_deferred);
+        Some(self.last_deferred.1)
+    }
+
+    pub(super) fn start_deferred(&mut self, timeline: TimelineId) {
+        self.active_deferred.insert(timeline);
+    }
+
+    /// Frees the window of the fetch of `timeline`, if one is in flight.
+    pub(super) fn finish_fetch(&mut self, timeline: TimelineId) {
+        self.active_deferred.remove(&timeline);
+        if let Some((donor, byte_count)) = self.urgent.finish_transfer(&timeline) {
+            *self.pending_bytes.entry(donor).or_default() -= byte_count;
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! Fetching from peers, for a replica that is behind, unverified or unable to prove its tail committed.
+
+use walbroker_core::protocol::{
+    Alarm, Fetch, Fetched, MAX_CHUNK_BYTES, Refusal, Refused, ReplicaState, RequestTag,
+};
+use walbroker_core::rules::Reconciliation;
+use walbroker_core::{Lsn, NodeId, Term};
+
+use super::catch_up::{CatchUp, Priority};
+use super::state_transfer::skip_absent_member;
+use crate::archive::tail_table::TailState;
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::{Event, SessionId};
+
+/// Requested beyond the known lag, because the donor has advanced since.
+const FETCH_SLACK_BYTES: u64 = 16 << 10;
+/// A timeline with a larger lag is busy, and its gap would fill memory while its fetch waited.
+const MAX_DEFERRED_LAG_BYTES: u64 = 64 << 10;
+
+impl Replica {
+    pub(crate) fn maintain_catch_up(&mut self, context: &mut Context) {
+        if !self.needs_catch_up(context) {
+            return self.stop_catch_up(context);
+        }
+        match &self.catch_up {
+            Some(catch_up) if catch_up.has_fetch_failed(context) => {
+                self.finish_attempt(context, false)
+            }
+            Some(catch_up) if catch_up.is_deferred() && self.is_deferrable(context) => {}
+            Some(catch_up) if !catch_up.is_deferred() && !catch_up.is_retry_due(context.now) => {}
+            None if !self.needs_log_synchronization(context)
+                && self.is_state_transfer_postponed(context) =>
+            {
+                self.request_maintenance()
+            }
+            _ => self.request_catch_up(context),
+        }
+    }
+
+    /// Queues a fetch now, unless one is queued or in flight.
+    pub(crate) fn request_catch_up(&mut self, context: &mut Context) {
+        let create = || Box::new(CatchUp::new(context, self.spec.id));
+        self.catch_up
+            .get_or_insert_with(create)
+            .queue_fetch(context);
+    }
+
+    pub(crate) fn stop_catch_up(&mut self, context: &mut Context) {
+        if let Some(catch_up) = self.catch_up.take() {
+            catch_up.cancel_all(context);
+            self.clear_alarm(Alarm::LogLost);
+        }
+    }
+
+    /// Starts the fetch that has waited in the queue of `priority`, or moves it to the other queue.
+    pub(crate) fn admit_fetch(&mut self, context: &mut Context, priority: Priority) {
+        let peers: Vec<_> = self.iter_donors(context).collect();
+        let catch_up = self.catch_up.as_mut();
+        let Some(donor) =
+            catch_up.and_then(|catch_up| catch_up.select_donor(context, priority, &peers))
+        else {
+            return;
+        };
+        let (is_deferrable, fetch) = (
+            self.is_deferrable(context),
+            self.build_fetch(context, donor),
+        );
+        if let Some(catch_up) = &mut self.catch_up {
+            match (priority, is_deferrable) {
+                (Priority::Urgent, true) => catch_up.defer_fetch(context, donor),
+                (Priority::Deferred, false) => catch_up.queue_fetch(context),
+                _ => catch_up.start_fetch(context, donor, fetch),
+            }
+        }
+    }
+
+    /// Nothing waits for a lagging replica while both peers serve. A rack that returns has 100,000
+    /// of these, whose fetches would take the processors from commits.
+    fn is_deferrable(&self, context: &Context) -> bool {
+        self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES
+            && self.is_verified()
+            && !self.uploader.has_backlog()
+            && self.acceptor.end_lsn < self.get_announced_commit_lsn()
+            && self.iter_donors(context).count() >= 2
+    }
+
+    fn get_lag_bytes(&self) -> u64 {
+        let donor_end_lsn = self
+            .catch_up
+            .as_ref()
+            .map_or(Lsn(0), |state| state.get_donor_end_lsn());
+        let known_lsn = self.observed_commit.lsn.max(self.get_announced_lsn());
+        known_lsn.max(donor_end_lsn) - self.acceptor.end_lsn
+    }
+
+    /// An excluded node reconciles only once it has returned: until then its generation may be lower
+    /// than one under which its previous disk returned, and would not supersede that for clients.
+    fn iter_donors(&self, context: &Context) -> impl Iterator<Item = NodeId> {
+        let may_fetch = self.is_verified() || !context.is_excluded();
+        let peers = self.spec.membership.iter_peers(context.node);
+        peers.filter(move |&peer| may_fetch && context.is_peer_alive(peer))
+    }
+
+    fn build_fetch(&self, context: &Context, donor: NodeId) -> Fetch {
+        // A donor that cannot read the bytes refuses, or answers too late. Its state must still count.
+        let needs_state_alone = self
+            .catch_up
+            .as_ref()
+            .is_some_and(|catch_up| catch_up.has_missed())
+            && self
+                .reconciliation
+                .as_ref()
+                .is_some_and(|state| !state.has_answer(donor));
+        let available_bytes = if needs_state_alone || self.is_copy_paused(context) {
+            0
+        } else {
+            self.get_available_bytes(context)
+        };
+        let max_bytes = self
+            .get_lag_bytes()
+            .saturating_add(FETCH_SLACK_BYTES)
+            .min(available_bytes)
+            .min(MAX_CHUNK_BYTES as u64);
+        Fetch {
+            history: self.acceptor.history.clone(),
+            commit_lsn: self.acceptor.commit_lsn,
+            end_lsn: self.acceptor.end_lsn,
+            max_bytes: max_bytes as u32,
+        }
+    }
+
+    /// Applies a reply, which is valid however late it arrives.
+    pub(crate) fn handle_fetched(
+        &mut self,
+        context: &mut Context,
+        donor: NodeId,
+        fetched: Fetched,
+    ) {
+        if !self.spec.membership.contains(donor) {
+            return;
+        }
+        let Fetched { state, lsn, data } = fetched;
+        let before = (self.log.get_version(), self.acceptor.end_lsn);
+        context.needs_catalog |= state.membership_version > self.spec.membership.version;
+        self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
+        self.learn_peer_progress(context, &state.progress);
+        self.inherit_stream_claim(&state);
+        self.discard_refuted_answers(context, &state);
+        let is_contradicted = self.check_committed_bytes(&state.history).is_err();
+        if is_contradicted {
+            self.raise_alarm(context, Alarm::LogLost);
+        }
+        let is_accepted = !is_contradicted && self.accept_donor(context, donor, &state);
+        if is_accepted {
+            self.adopt_donor_log(context, &state);
+            if lsn <= self.acceptor.end_lsn {
+                // Bytes that the disk budget refuses count as a miss, and are fetched again.
+                self.extend_log(context, lsn, data).ok();
+            }
+            self.close_gap(context);
+            self.learn_held_commit(
+                state.progress.term,
+                state.progress.commit_lsn.max(state.history.get_base_lsn()),
+            );
+        }
+        let has_advanced = before != (self.log.get_version(), self.acceptor.end_lsn);
+        if has_advanced {
+            self.acknowledge_log(context);
+        }
+        self.complete_reconciliation(context);
+        self.advance_state_transfer(context, donor, &state);
+        self.detect_log_loss(context, donor, &state);
+        self.serve_committed(context);
+        if let Some(catch_up) = self.get_fetch_from(donor) {
+            catch_up.record_donor_end(state.progress.flush_lsn);
+            self.finish_attempt(context, has_advanced);
+            if self.needs_log_synchronization(context) && !is_contradicted {
+                self.start_due_tail_recovery(context, &state);
+            }
+        }
+    }
+
+    pub(crate) fn handle_peer_refusal(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        refused: &Refused,
+    ) {
+        if refused.tag == RequestTag::Fetch && self.get_fetch_from(peer).is_some() {
+            self.finish_attempt(context, false);
+        }
+    }
+
+    pub(crate) fn is_catching_up_with(&self, peer: NodeId) -> bool {
+        self.catch_up.is_some() && self.spec.membership.contains(peer)
+    }
+
+    /// A fetch is lost with its session, and would occupy the window until its timeout.
+    pub(crate) fn handle_link_change(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        is_open: bool,
+    ) {
+        if self.get_fetch_from(peer).is_some() {
+            self.finish_attempt(context, false);
+        }
+        if is_open && let Some(catch_up) = &mut self.catch_up {
+            catch_up.retry_with(context, peer);
+        }
+    }
+
+    pub(crate) fn record_refused_writer(&mut self, session: SessionId, term: Term) {
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.refused_writer = Some((session, term));
+        }
+    }
+
+    fn get_fetch_from(&mut self, peer: NodeId) -> Option<&mut CatchUp> {
+        self.catch_up
+            .as_deref_mut()
+            .filter(|catch_up| catch_up.is_fetching_from(peer))
+    }
+
+    pub(crate) fn needs_catch_up(&self, context: &Context) -> bool {
+        self.needs_log_synchronization(context) || self.find_due_state_transfer(context).is_some()
+    }
+
+    fn needs_log_synchronization(&self, context: &Context) -> bool {
+        let acceptor = &self.acceptor;
+        // The replica's own vote counts as writer activity, which must not cancel its election.
+        let is_recovering = self
+            .catch_up
+            .as_ref()
+            .is_some_and(|catch_up| catch_up.is_recovering_tail(context.now));
+        let is_abandoned = || is_recovering || self.get_writer_absence(context).is_some();
+        !self.is_verified()
+            || acceptor.end_lsn < self.get_announced_lsn()
+            || acceptor.commit_lsn < self.catch_up_target.lsn
+            || acceptor.history.get_term() < self.catch_up_target.term
+            || ((acceptor.has_uncommitted_tail() || self.has_incomplete_seal()) && is_abandoned())
+    }
+
+    /// Returns whether the replica follows the log of `donor`. An unverified replica also takes
+    /// over the donor's promises.
+    fn accept_donor(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) -> bool {
+        let own_state_transfer = self.get_extended_state_transfer(context);
+        let Some(reconciliation) = &mut self.reconciliation else {
+            return self.acceptor.accepts_donor(state);
+        };
+        let previous = Reconciliation::clone(reconciliation);
+        reconciliation.record_answer(
+            donor,
+            &ReplicaState {
+                witnessed_lsn: state.witnessed_lsn.max(self.observed_commit.lsn),
+                ..state.clone()
+            },
+        );
+        let membership = self.spec.membership;
+        skip_absent_member(
+            reconciliation,
+            context,
+            membership,
+            own_state_transfer,
+            donor,
+            state,
+        );
+        if let Some(catch_up) = &mut self.catch_up {
+            if **reconciliation != previous {
+                catch_up.reset_answer_counts();
+            }
+            catch_up.record_peer_grant(context.now, state.grant_remaining_millis);
+        }
+        let is_accepted = reconciliation.accepts_donor(&self.acceptor, state);
+        if reconciliation.has_enough_answers() && !previous.has_enough_answers() {
+            let expiry = self
+                .catch_up
+                .as_ref()
+                .and_then(|state| state.get_peer_grant_expiry());
+            self.uploader.restart_grantor(context, expiry);
+        }
+        self.update_acceptor(context, |acceptor| acceptor.copy_promises(state));
+        is_accepted
+    }
+
+    /// An answer can include a writer's false claim of a commit. It is refuted once verified peers
+    /// have elected a later term.
+    fn discard_refuted_answers(&mut self, context: &mut Context, state: &ReplicaState) {
+        let is_refuted = self.reconciliation.as_ref().is_some_and(|reconciliation| {
+            reconciliation.get_observed_commit_lsn()
+                > state.progress.flush_lsn.max(self.observed_commit.lsn)
+                && state.progress.is_verified
+                && state.get_position().last_log_term > reconciliation.get_target().last_log_term
+        });
+        if is_refuted {
+            self.restart_reconciliation(context);
+        }
+    }
+
+    fn adopt_donor_log(&mut self, context: &mut Context, state: &ReplicaState) {
+        self.update_acceptor(context, |acceptor| acceptor.follow_donor(state));
+        // What the donor has trimmed is committed, uploaded and checkpointed.
+        let lsn = state.progress.start_lsn;
+        if self.acceptor.end_lsn < lsn {
+            self.learn_commit(state.progress.term, lsn);
+            if !self.prepare_discard(context) {
+                return;
+            }
+            self.reset_log(context, lsn);
+            self.log.record_when_durable(
+                context,
+                Event::Trimmed {
+                    timeline: self.spec.id,
+                    lsn,
+                },
+            );
+        }
+    }
+
+    fn complete_reconciliation(&mut self, context: &mut Context) {
+        let Some(reconciliation) = &self.reconciliation else {
+            return;
+        };
+        if reconciliation.is_complete(&self.acceptor)
+            && !self.has_tail(context, TailState::Suspect)
+            && !self.is_empty_after_loss()
+        {
+            let promise = reconciliation.find_unanimous_promise();
+            if let Some(promise) = promise {
+                self.acceptor.raise_promises(promise.term, promise);
+            }
+            self.reconciliation = None;
+            self.request_maintenance();
+            self.clear_alarm(Alarm::LogLost);
+            let writer = self
+                .catch_up
+                .as_mut()
+                .and_then(|state| state.refused_writer.take());
+            if let Some((session, term)) = writer {
+                let tag = RequestTag::Write(term);
+                context.send_refusal(session, self.spec.id, tag, Refusal::NotElected);
+            }
+            self.log.save_metadata(context);
+            self.log.record_when_durable(
+                context,
+                Event::Verified {
+                    timeline: self.spec.id,
+                    lsn: self.acceptor.end_lsn,
+                },
+            );
+            self.publish_progress(context);
+        }
+    }
+
+    /// Raises the alarm once every peer has shown that it lacks the observed bytes too, or has lost
+    /// its disk too. A peer that does not answer may still have them.
+    fn detect_log_loss(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) {
+        let are_both_empty = self.is_empty_after_loss() && state.is_empty_after_loss;
+        let (Some(reconciliation), Some(catch_up)) = (&self.reconciliation, &mut self.catch_up)
+        else {
+            return;
+        };
+        // Verified peers hold every commit, so their answers may only repeat a writer's false claim.
+        // Their next election refutes it, or raises their own alarm.
+        let is_short = (reconciliation.has_unverified_answer()
+            || self.observed_commit.lsn > self.acceptor.end_lsn)
+            && reconciliation.has_reached_target(&self.acceptor)
+            && !reconciliation.is_complete(&self.acceptor)
+            && state.get_position() <= self.acceptor.get_position();
+        if catch_up.count_answer(
+            &self.spec.membership,
+            context.node,
+            donor,
+            is_short || are_both_empty,
+        ) {
+            self.raise_alarm(context, Alarm::LogLost);
+        }
+    }
+
+    fn finish_attempt(&mut self, context: &mut Context, has_advanced: bool) {
+        let needs_other_answers = match &self.reconciliation {
+            Some(reconciliation) => !reconciliation.has_enough_answers(),
+            None => self.find_due_state_transfer(context).is_some(),
+        };
+        let end_lsn = self.acceptor.end_lsn;
+        if !self.needs_catch_up(context) {
+            self.stop_catch_up(context);
+        } else if let Some(catch_up) = &mut self.catch_up
+            && !catch_up.schedule_retry(context, has_advanced, end_lsn, needs_other_answers)
+        {
+            self.report_gap(context);
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Streams to consumers, and reads.
+
+pub(crate) mod read_ahead;
+pub(crate) mod read_queue;
+pub(crate) mod reads;
+pub(crate) mod record_cache;
+pub(crate) mod streams;
+mod subscriptions;

@@ -1,0 +1,317 @@
+//! The order of reads, and the memory that they may take.
+//!
+//! The fleet's own nodes go first, and have a limit of their own. Clients share the node's
+//! [`MemoryBudget`], so a read starts only when its response has memory in which to wait for the client.
+//!
+//! Reads of the object store can hang. They wait in queues of their own, and get only part of each limit.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use walbroker_core::flow::{Account, FairQueue, MemoryBudget, MemoryOwner, Reservation};
+use walbroker_core::{Lsn, StreamEpoch, TenantId, TimelineId};
+
+use crate::{ReadPlan, SessionId, TaskId};
+
+/// A read in progress counts as at least this many bytes, which bounds the number of tasks.
+const MIN_READ_BYTES: u64 = 32 << 10;
+const MAX_NODE_READ_COUNT: usize = 1024;
+/// The waiting reads that a session may have although its account is full.
+const GUARANTEED_WAITING_COUNT: usize = 32;
+/// What clients may copy from the cache in one iteration of the driver.
+const MAX_UNSENT_BYTES: u64 = 4 << 20;
+/// What a session may read between two moments at which it has no unsent response.
+const GUARANTEED_SESSION_BYTES: u64 = 256 << 10;
+/// Further reads get this fraction of their account's limit, so that slow sessions leave it capacity.
+const PIPELINING_DIVISOR: u64 = 3;
+/// The limit on a response near the end of an account's share, since each slow session holds one.
+const SHORT_RESPONSE_BYTES: u64 = 128 << 10;
+
+/// The request that a read answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadPurpose {
+    Stream(StreamEpoch),
+    Client {
+        request_id: u64,
+    },
+    /// A fetch reads uncommitted bytes, which are valid only as far as the log has kept those of
+    /// `log_version`.
+    Fetch {
+        log_version: u64,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) struct PendingRead {
+    pub(crate) timeline: TimelineId,
+    pub(crate) session: SessionId,
+    pub(crate) range: Range<Lsn>,
+    pub(crate) purpose: ReadPurpose,
+    /// Whose share of the reads of the object store it counts toward. `None` for local bytes.
+    pub(crate) store_owner: Option<MemoryOwner>,
+    /// Present once a client's read is admitted.
+    pub(crate) reservation: Option<Reservation>,
+}
+
+impl PendingRead {
+    fn get_cost(&self) -> u64 {
+        (self.range.end - self.range.start).max(MIN_READ_BYTES)
+    }
+
+    /// Returns the prefix of `range` for which memory is reserved.
+    pub(crate) fn get_admitted_range(&self) -> Range<Lsn> {
+        let Range { start, end } = self.range;
+        start
+            ..self
+                .reservation
+                .as_ref()
+                .map_or(end, |reservation| end.min(start + reservation.get_size()))
+    }
+
+    fn get_flow_key(&self) -> FlowKey {
+        (self.session, self.store_owner.is_some())
+    }
+}
+
+/// A session, and whether its reads need the object store.
+type FlowKey = (SessionId, bool);
+
+/// The active reads of nodes.
+#[derive(Debug, Default)]
+struct NodeUsage {
+    read_count: usize,
+    byte_count: u64,
+}
+
+impl NodeUsage {
+    fn is_within(&self, max_count: usize, max_bytes: u64) -> bool {
+        self.read_count < max_count && self.byte_count <= max_bytes
+    }
+}
+
+/// A client's reads of one [`FlowKey`] since it last had neither an active one nor an unsent response.
+#[derive(Debug, Default)]
+struct SessionBacklog {
+    admitted_bytes: u64,
+    active_count: usize,
+}
+
+#[derive(Debug)]
+struct SessionReads {
+    owner: MemoryOwner,
+    tenant: TenantId,
+    reads: VecDeque<PendingRead>,
+    /// Covers `reads`.
+    reservation: Reservation,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct ReadQueue {
+    pub(crate) memory: MemoryBudget,
+    node_reads: VecDeque<PendingRead>,
+    node_store_reads: VecDeque<PendingRead>,
+    client_reads: FairQueue<FlowKey, SessionReads>,
+    active_reads: FxHashMap<TaskId, (PendingRead, ReadPlan)>,
+    /// Of all reads, and of those that need the object store.
+    node_usages: [NodeUsage; 2],
+    /// The cost of each client's active reads of the object store.
+    client_store_bytes: FxHashMap<MemoryOwner, u64>,
+    backlogs: FxHashMap<FlowKey, SessionBacklog>,
+    /// The memory of the responses that the driver has not taken.
+    unsent_responses: Vec<Reservation>,
+    unsent_bytes: u64,
+    /// Whether the last iteration stopped at [`MAX_UNSENT_BYTES`], and its responses are taken.
+    pub(crate) is_interrupted: bool,
+}
+
+impl ReadQueue {
+    pub(crate) fn has_waiting_clients(&self) -> bool {
+        !self.client_reads.is_empty()
+    }
+
+    /// Returns whether `session` may add a read.
+    pub(crate) fn has_capacity(&mut self, session: SessionId, needs_store: bool) -> bool {
+        self.client_reads
+            .get_value_mut((session, needs_store))
+            .is_none_or(|queue| {
+                queue.reads.len() < GUARANTEED_WAITING_COUNT || queue.reservation.has_capacity()
+            })
+    }
+
+    pub(crate) fn push_read(
+        &mut self,
+        owner: MemoryOwner,
+        tenant: TenantId,
+        mut read: PendingRead,
+    ) {
+        if Account::Responses(owner).is_reserved() {
+            let reads = match read.store_owner {
+                Some(_) => &mut self.node_store_reads,
+                None => &mut self.node_reads,
+            };
+            // Database reads wait for streams, so these precede catch-up.
+            return match read.purpose {
+                ReadPurpose::Stream(_) => reads.push_front(read),
+                _ => reads.push_back(read),
+            };
+        }
+        let key = read.get_flow_key();
+        let queue = self.client_reads.dequeue_flow(key);
+        let mut queue = queue.unwrap_or_else(|| SessionReads {
+            owner,
+            tenant,
+            reads: VecDeque::new(),
+            reservation: self.memory.create_reservation(Account::Requests(owner)),
+        });
+        read.reservation = None;
+        queue.reads.push_back(read);
+        let byte_count = queue.reads.capacity() * size_of::<PendingRead>();
+        queue.reservation.set_size(byte_count as u64);
+        self.client_reads.enqueue_flow(key, queue.tenant, queue);
+    }
+
+    /// Returns the next read that may start. The last one of a node may exceed `max_node_bytes`.
+    pub(crate) fn pop_admissible(&mut self, max_node_bytes: u64) -> Option<PendingRead> {
+        let [usage, store_usage] = &self.node_usages;
+        let has_capacity = usage.is_within(MAX_NODE_READ_COUNT, max_node_bytes);
+        let has_store_capacity = store_usage.is_within(MAX_NODE_READ_COUNT / 2, max_node_bytes / 2);
+        let get_priority = |reads: &VecDeque<PendingRead>| {
+            reads
+                .front()
+                .map(|read| matches!(read.purpose, ReadPurpose::Stream(_)))
+        };
+        let is_store_next = has_store_capacity
+            && get_priority(&self.node_store_reads) >= get_priority(&self.node_reads);
+        let reads = if is_store_next {
+            &mut self.node_store_reads
+        } else {
+            &mut self.node_reads
+        };
+        let read = reads.pop_front_if(|_| has_capacity);
+        read.or_else(|| self.pop_client_read())
+    }
+
+    pub(crate) fn start_read(&mut self, task: TaskId, read: PendingRead, plan: ReadPlan) {
+        if read.reservation.is_none() {
+            for usage in &mut self.node_usages[..=usize::from(read.store_owner.is_some())] {
+                usage.read_count += 1;
+                usage.byte_count += plan.get_byte_count();
+            }
+        } else {
+            let backlog = self.backlogs.entry(read.get_flow_key()).or_default();
+            backlog.active_count += 1;
+            if let Some(owner) = read.store_owner {
+                *self.client_store_bytes.entry(owner).or_default() += read.get_cost();
+            }
+        }
+        self.active_reads.insert(task, (read, plan));
+    }
+
+    pub(crate) fn finish_read(&mut self, task: TaskId) -> Option<(PendingRead, ReadPlan)> {
+        let (read, plan) = self.active_reads.remove(&task)?;
+        if read.reservation.is_none() {
+            for usage in &mut self.node_usages[..=usize::from(read.store_owner.is_some())] {
+                usage.read_count -= 1;
+                usage.byte_count -= plan.get_byte_count();
+            }
+        } else {
+            if let Some(backlog) = self.backlogs.get_mut(&read.get_flow_key()) {
+                backlog.active_count -= 1;
+            }
+            if let Some(owner) = read.store_owner
+                && let Some(byte_count) = self.client_store_bytes.remove(&owner)
+                && byte_count > read.get_cost()
+            {
+                self.client_store_bytes
+                    .insert(owner, byte_count - read.get_cost());
+            }
+        }
+        Some((read, plan))
+    }
+
+    /// Keeps the `reservation` of a response until [`Self::release_responses`].
+    pub(super) fn hold_response(&mut self, mut reservation: Reservation, byte_count: u64) {
+        reservation.set_size(byte_count);
+        self.unsent_bytes += byte_count.max(MIN_READ_BYTES);
+        self.unsent_responses.push(reservation);
+    }
+
+    /// Notes that the driver takes the responses. Its send queues account for them from now on.
+    pub(crate) fn release_responses(&mut self) {
+        self.unsent_responses.clear();
+        self.is_interrupted |= std::mem::take(&mut self.unsent_bytes) >= MAX_UNSENT_BYTES;
+    }
+
+    pub(crate) fn release_backlogs(&mut self, has_unsent_responses: impl Fn(SessionId) -> bool) {
+        self.backlogs.retain(|&(session, _), backlog| {
+            backlog.active_count > 0 || has_unsent_responses(session)
+        });
+    }
+
+    fn pop_client_read(&mut self) -> Option<PendingRead> {
+        self.is_interrupted = false;
+        if self.client_reads.is_empty() || self.unsent_bytes >= MAX_UNSENT_BYTES {
+            return None;
+        }
+        let mut full_share = None;
+        let mut queues = self.client_reads.iter_after(None);
+        let (position, reservation) = queues.find_map(|(position, queue)| {
+            let (read, account) = (queue.reads.front()?, Account::Responses(queue.owner));
+            let is_pipelined = self
+                .backlogs
+                .get(&read.get_flow_key())
+                .is_some_and(|backlog| backlog.admitted_bytes >= GUARANTEED_SESSION_BYTES);
+            let share = (queue.owner, read.store_owner, is_pipelined);
+            if full_share.replace(share) == Some(share) {
+                return None;
+            }
+            let store_bytes = read
+                .store_owner
+                .and_then(|owner| self.client_store_bytes.get(&owner));
+            let limit = self.memory.get_limit(account);
+            if store_bytes.is_some_and(|&bytes| bytes >= limit / 2) {
+                return None;
+            }
+            // Reads that hang in the store must not serialize the local ones.
+            let exempt_bytes = self
+                .client_store_bytes
+                .get(&queue.owner)
+                .filter(|_| read.store_owner.is_none())
+                .unwrap_or(&0);
+            let used_bytes = self.memory.get_used_bytes(account);
+            if is_pipelined && used_bytes >= exempt_bytes + limit / PIPELINING_DIVISOR {
+                return None;
+            }
+            // The limit falls as the usage grows, and they meet at the share.
+            let share_bytes = used_bytes.midpoint(limit);
+            // Store reads are shortened last, because short ones are not adjacent and get no read-ahead.
+            let threshold_bytes = match read.store_owner {
+                Some(_) => share_bytes / 8 * 7,
+                None => share_bytes / 4 * 3,
+            };
+            let byte_count = if used_bytes >= threshold_bytes {
+                read.get_cost().min(SHORT_RESPONSE_BYTES)
+            } else {
+                read.get_cost()
+            };
+            Some((position, self.memory.try_reserve(account, byte_count)?))
+        })?;
+        drop(queues);
+        let (_, key) = position;
+        let queue = self.client_reads.get_value_mut(key)?;
+        let (mut read, tenant) = (queue.reads.pop_front()?, queue.tenant);
+        if queue.reads.is_empty() {
+            self.client_reads.dequeue_flow(key);
+        }
+        let queue = &mut self.client_reads;
+        queue.charge_flow(key, tenant, reservation.get_size());
+        queue.advance_time(Some(position).filter(|_| !queue.is_empty()));
+        self.backlogs
+            .entry(read.get_flow_key())
+            .or_default()
+            .admitted_bytes += read.get_cost();
+        read.reservation = Some(reservation);
+        Some(read)
+    }
+}
