@@ -33,7 +33,8 @@ Three rules were considered, and the first two are wrong.
 3. *That term is committed,* by `find_proven_commit`, which also checks the promises.
 
 The third rule never answered after a repeated seal that was interrupted between its votes and its announcement, because each promise was then above the
-followed term. Replicas completed only a first seal. They now complete every seal for which they have voted.
+followed term. Replicas completed only a first seal. They now complete every seal for which they have voted. In 20,000 seeds, no
+subscription then failed a check. Three seeds raised `LogLost` on a timeline that was never written, as they did before this change.
 
 ## Latency
 
@@ -45,7 +46,9 @@ with 100 subscribers on their own connections to one gateway. Milliseconds from 
 | 10 | 6.6 / 16.2 | 8.2 / 26.1 | 7.6 / 24.5 |
 | 500 | 4.6 / 13.4 | 4.3 / 12.7 | 4.8 / 13.6 |
 
-No run shows a detector's 300 ms. In the simulation, with one source instead of two, `silent_loss_of_any_member_delays_no_sparse_append` fails.
+A second run, in `docs/subscriptions.md`, had a p99 of 13 to 19 ms, so the target of 10 ms is not shown through a gateway on that machine. From its due time, one record of the first
+run's frozen series took 436 ms, of which at most 40 followed its commit. The cause of that slow commit was not examined.
+No delivery shows a detector's 300 ms. In the simulation, with one source instead of two, `silent_loss_of_any_member_delays_no_sparse_append` fails.
 
 On a timeline without a page server, the writer waits 2 ms for another append to carry its commit LSN, and its timer rounds that up. Announcing at once would
 remove most of the remaining delay, but doubles the messages of a writer that waits for each commit. It was left as it is.
