@@ -140,12 +140,7 @@ mod tests {
             .unwrap();
         let has_suffix = async |index, suffix: &[u8]| {
             let size = (data.len() as u64).try_into().unwrap();
-            let blocks = &suffix[suffix.len() % (1 << 16)..];
-            let first_block = ((data.len() - blocks.len()) >> 16) as u32;
-            let digest = ObjectDigest {
-                byte_count: data.len() as u64,
-                ..crate::compute_segment_digest(size, blocks)
-            };
+            let (first_block, digest) = crate::compute_suffix_digest(size, suffix);
             let key = format_segment_key(1.into(), SegmentIndex(index));
             store
                 .has_matching_object(&ObjectReference { key, digest }, first_block)

@@ -81,7 +81,7 @@ cfg_if::cfg_if! {
         pub use permissions::{make_directory_private, make_path_private};
         pub use retry::retry_transient;
         pub use segment_gaps::{read_incomplete_timelines, write_incomplete_timelines};
-        pub use segments::compute_segment_digest;
+        pub use segments::{compute_segment_digest, compute_suffix_digest};
         pub use settings::{StoreCredentials, StoreSettings};
         pub use store::{CreateOutcome, RemoteStore, StoredObject};
         pub use suspension::Suspension;

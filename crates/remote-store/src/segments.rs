@@ -54,6 +54,22 @@ pub fn compute_segment_digest(segment_size: SegmentSize, data: &[u8]) -> ObjectD
     }
 }
 
+/// Returns the first checksum block that lies wholly in a segment's `suffix`, and the digest of the
+/// blocks from there on.
+pub fn compute_suffix_digest(segment_size: SegmentSize, suffix: &[u8]) -> (u32, ObjectDigest) {
+    let (byte_count, block_bytes) = (segment_size.to_bytes(), get_block_bytes(segment_size));
+    let blocks = &suffix[suffix.len() % block_bytes as usize..];
+    let checksum = compute_segment_digest(segment_size, blocks).checksum;
+    let first_block = (byte_count - blocks.len() as u64) / block_bytes;
+    (
+        first_block as u32,
+        ObjectDigest {
+            byte_count,
+            checksum,
+        },
+    )
+}
+
 /// Hashes the part of a segment's `checksums` that covers the blocks from `first_block` on.
 pub(crate) fn hash_checksums(checksums: &[u8], first_block: u32) -> u64 {
     xxh3_64(

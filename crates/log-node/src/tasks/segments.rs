@@ -2,11 +2,14 @@
 
 use bytes::Bytes;
 use tokio::sync::SemaphorePermit;
+use walbroker_catalog::NodeState;
 use walbroker_core::SegmentIndex;
 use walbroker_core::store_verification::ObjectDigest;
-use walbroker_log_node_core::{Completion, ReadPlan, UploadOutcome, WrittenSegment};
+use walbroker_log_node_core::{Completion, ReadPart, ReadPlan, UploadOutcome, WrittenSegment};
 use walbroker_remote_store::keys::format_segment_key;
-use walbroker_remote_store::{ObjectReference, StoreError, compute_segment_digest};
+use walbroker_remote_store::{
+    ObjectReference, StoreError, compute_segment_digest, compute_suffix_digest,
+};
 
 use super::Storage;
 
@@ -85,7 +88,14 @@ impl Storage {
             Err(error) if self.verifier.is_backing_off() => return Err(error.into()),
             result => result,
         };
-        let (written, data) = self.read_segment(plan, segment).await?;
+        let (written, data) = match self.read_segment(plan.clone(), segment).await {
+            // The offloaded prefix stays uncompared, which only a drain justifies.
+            Err(_) if stored_digest.is_err() && plan.has_tail() && self.is_draining() => {
+                self.confirm_disk_suffix(plan, key).await?;
+                return Ok(UploadOutcome::Stored);
+            }
+            result => result?,
+        };
         if !stored_digest
             .as_ref()
             .is_ok_and(|&digest| digest != Some(written.digest))
@@ -96,7 +106,7 @@ impl Storage {
                 digest: written.digest,
             };
             if let Err(error) = stored_digest {
-                (self.verifier.confirm_segment(&object).await).map_err(|_| error)?;
+                (self.verifier.confirm_segment(&object, 0).await).map_err(|_| error)?;
             }
             return Ok(UploadOutcome::Stored);
         }
@@ -108,6 +118,24 @@ impl Storage {
         );
         self.confirm_segment_upload(written).await?;
         Ok(UploadOutcome::Stored)
+    }
+
+    fn is_draining(&self) -> bool {
+        let catalog = self.catalog.get_catalog();
+        (catalog.get_node(self.node)).is_some_and(|spec| spec.state == NodeState::Draining)
+    }
+
+    /// Succeeds if other nodes find that the segment `key` ends with the bytes on this node's disk.
+    async fn confirm_disk_suffix(&self, mut plan: ReadPlan, key: String) -> anyhow::Result<()> {
+        let last_remote_index =
+            (plan.parts.iter()).rposition(|part| !matches!(part, ReadPart::Disk(_)));
+        plan.parts
+            .drain(..last_remote_index.map_or(0, |index| index + 1));
+        let segment_size = plan.segment_size;
+        let suffix = self.execute_plan(plan).await?;
+        let (first_block, digest) = compute_suffix_digest(segment_size, &suffix);
+        let object = ObjectReference { key, digest };
+        Ok(self.verifier.confirm_segment(&object, first_block).await?)
     }
 
     /// Returns `None` if the segment or its checksums are missing.

@@ -200,10 +200,17 @@ impl ObjectVerifier {
     }
 
     /// Succeeds if other log nodes find the segment `object` in their stores. It needs no access to
-    /// this process's store, and a denial affects no other object.
-    pub async fn confirm_segment(&self, object: &ObjectReference) -> Result<(), StoreError> {
+    /// this process's store, and a denial affects no other object. The digest covers the checksum
+    /// blocks from `first_block` on.
+    pub async fn confirm_segment(
+        &self,
+        object: &ObjectReference,
+        first_block: u32,
+    ) -> Result<(), StoreError> {
         if !self.is_backing_off() {
-            let round = self.ask_verifiers(object, true, ROUND_TIMEOUT).await;
+            let round = self
+                .ask_verifiers(object, Some(first_block), ROUND_TIMEOUT)
+                .await;
             // After a move of the store beside a dead node, no process may be trusted.
             let is_unopposed = round.has_match && !round.has_miss;
             if round.result == VerificationResult::Verified
@@ -285,7 +292,7 @@ impl ObjectVerifier {
             has_match,
             is_complete,
             ..
-        } = self.ask_verifiers(object, false, round_timeout).await;
+        } = self.ask_verifiers(object, None, round_timeout).await;
         let _guard = self.result_lock.lock();
         self.has_match.store(has_match, Relaxed);
         if !self.is_trusted() && (is_complete || result != VerificationResult::Unanswered) {
@@ -308,14 +315,14 @@ impl ObjectVerifier {
     async fn ask_verifiers(
         &self,
         object: &ObjectReference,
-        is_old_segment: bool,
+        first_segment_block: Option<u32>,
         round_timeout: Duration,
     ) -> RoundOutcome {
         let (catalog, start_time) = (self.get_latest_catalog(), self.clock.now());
         let mut nodes = self.list_verifiers(&catalog);
         let hedge_delay =
             (self.hedging.lock().get_hedge_delay()).min(round_timeout / MIN_VERIFIER_COUNT);
-        let request = build_request(&catalog, object, is_old_segment);
+        let request = build_request(&catalog, object, first_segment_block);
         let mut round = VerificationRound::new(self.is_trusted(), nodes.len());
         let is_awaited = |node: &NodeId| !self.hedging.lock().is_silent(start_time, node);
         let mut awaited_nodes = Vec::from_iter(nodes.iter().map(|spec| spec.id).filter(is_awaited));
@@ -431,15 +438,15 @@ impl ObjectVerifier {
 fn build_request(
     catalog: &Catalog,
     object: &ObjectReference,
-    is_old_segment: bool,
+    first_segment_block: Option<u32>,
 ) -> VerifyObjectRequest {
     VerifyObjectRequest {
         cluster: catalog.get_cluster_id().to_string(),
         key: object.key.clone(),
         byte_count: object.digest.byte_count,
         checksum: object.digest.checksum,
-        first_block: 0,
-        is_old_segment,
+        first_block: first_segment_block.unwrap_or(0),
+        is_old_segment: first_segment_block.is_some(),
     }
 }
 
@@ -550,7 +557,7 @@ mod tests {
             let (verifier, object, _directory) = start_fleet(true, mocks).await;
             // After silence, the second call starts no round.
             for _ in 0..2 {
-                assert_eq!(verifier.confirm_segment(&object).await.is_ok(), expected);
+                assert_eq!(verifier.confirm_segment(&object, 0).await.is_ok(), expected);
             }
         }
     }
@@ -566,7 +573,7 @@ mod tests {
     async fn denied_segment_does_not_affect_other_objects() {
         let mocks = (0..3).map(|_| build_mock(0, false, true));
         let (verifier, object, _directory) = start_fleet(true, mocks).await;
-        assert!(verifier.confirm_segment(&object).await.is_err());
+        assert!(verifier.confirm_segment(&object, 0).await.is_err());
         assert!(verifier.failure_time.borrow().is_none() && !verifier.is_backing_off());
         let suspension = verifier.catalog.get_store().get_suspension();
         assert!(suspension.take_check_request());
