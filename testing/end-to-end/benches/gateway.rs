@@ -3,6 +3,8 @@
 //! `cargo bench -p walbroker-end-to-end --bench gateway -- --tls --gateway-cpus 0-3`
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +16,8 @@ use rand::distr::weighted::WeightedIndex;
 use rustix::time::{ClockId, clock_gettime};
 use walbroker_client::internal::RoutedWriter;
 use walbroker_client::{
-    Client, ConsumerSpec, GatewayClient, TimelineRequest, Transport, WriterEvent, WriterOptions,
+    Client, ConsumerSpec, GatewayClient, TimelineRequest, Transport, TransportSettings,
+    WriterEvent, WriterOptions,
 };
 use walbroker_core::{Lsn, NodeId, TenantId, TimelineId};
 use walbroker_local_cluster::{ClusterSettings, LocalCluster, LocalNode, NodeName};
@@ -23,7 +26,9 @@ use walbroker_proto::v1::gateway_client::GatewayClient as GrpcClient;
 use walbroker_proto::v1::{AppendRequest, OpenTimelineRequest};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
-const WRITER: Identity = Identity::Writer(TenantId(0));
+const TENANT: TenantId = TenantId(0);
+const FLOODING_TENANT: TenantId = TenantId(1);
+const WRITER: Identity = Identity::Writer(TENANT);
 const FIRST_GATEWAY: NodeName = NodeName::Gateway(NodeId(1));
 const RECORD_BYTES: usize = 200;
 const TICK_INTERVAL: Duration = Duration::from_millis(1);
@@ -35,6 +40,7 @@ type Fault = fn(&mut LocalNode) -> Result<()>;
 enum Part {
     Latency,
     Throughput,
+    Isolation,
     Failover,
 }
 
@@ -117,6 +123,9 @@ async fn main() -> Result<()> {
     if is_selected(Part::Throughput) {
         benchmark.measure_throughput().await?;
     }
+    if is_selected(Part::Isolation) {
+        benchmark.measure_isolation().await?;
+    }
     if is_selected(Part::Failover) {
         benchmark.measure_failover().await?;
     }
@@ -145,12 +154,41 @@ fn build_record(timeline: TimelineId, lsn: Lsn) -> Bytes {
     record.into()
 }
 
+/// Keeps 200 appends of each timeline in flight, and returns how many have committed.
+async fn flood_gateway(
+    address: String,
+    transport: TransportSettings,
+    timelines: Vec<TimelineId>,
+    is_stopped: Arc<AtomicBool>,
+) -> Result<u64> {
+    let mut writer = GatewayClient::new([address], &transport, TIMEOUT)?.create_batch_writer();
+    timelines
+        .into_iter()
+        .for_each(|timeline| writer.open_timeline(timeline));
+    let (record, mut commit_count) = (Bytes::from(vec![0; RECORD_BYTES]), 0);
+    while !is_stopped.load(Ordering::Relaxed) {
+        for (timeline, event) in writer.next_events().await {
+            let append_count = match event {
+                WriterEvent::Opened { .. } => 200,
+                WriterEvent::Committed { .. } => 1,
+                event => bail!("timeline {timeline}: {event:?}"),
+            };
+            commit_count += u64::from(append_count == 1);
+            for _ in 0..append_count {
+                writer.append_data(timeline, record.clone())?;
+            }
+        }
+    }
+    Ok(commit_count)
+}
+
 impl Benchmark {
     /// The low half of each id is its index.
-    async fn create_timelines(&self, count: usize) -> Result<Vec<TimelineId>> {
+    async fn create_timelines(&self, tenant: TenantId, count: usize) -> Result<Vec<TimelineId>> {
         let high = rand::random::<u64>() >> 2;
         let timelines = Vec::from_iter((0..count as u64).map(|low| TimelineId { high, low }));
         let build_request = |&id| TimelineRequest {
+            tenant,
             consumer: Some(ConsumerSpec::NONE),
             ..TimelineRequest::new(id)
         };
@@ -181,7 +219,7 @@ impl Benchmark {
 
     /// The three paths take turns with one append each, on an otherwise idle cluster.
     async fn measure_latency(&self) -> Result<()> {
-        let timelines = self.create_timelines(3).await?;
+        let timelines = self.create_timelines(TENANT, 3).await?;
         let direct_writer = self.client.open_writer(timelines[0]).await?;
         let session_writer = self
             .create_gateway_client()?
@@ -275,6 +313,38 @@ impl Benchmark {
         Ok(())
     }
 
+    /// A quiet tenant's latency while another appends as fast as it can, at the same gateway or at the
+    /// other. The difference is what sharing a gateway costs, beyond sharing the log nodes.
+    async fn measure_isolation(&mut self) -> Result<()> {
+        println!("\nflood\tp50 ms\tp99 ms\tmax ms\tflood's appends/s");
+        for (name, index) in [("other gateway", 1), ("same gateway", 0)].repeat(3) {
+            let timelines = self.create_timelines(FLOODING_TENANT, 1000).await?;
+            let transport = self
+                .cluster
+                .create_transport_settings(Identity::Writer(FLOODING_TENANT))?;
+            let address = self.cluster.get_gateway_addresses().remove(index);
+            let (is_stopped, start_time) = (Arc::new(AtomicBool::new(false)), Instant::now());
+            let flood = flood_gateway(address, transport, timelines.clone(), is_stopped.clone());
+            let flood = tokio::task::spawn_blocking(|| {
+                let runtime = tokio::runtime::Builder::new_current_thread()
+                    .enable_all()
+                    .build()?;
+                runtime.block_on(flood)
+            });
+            let result = self.offer_load(true, 10, 1000.0, |_| Ok(())).await;
+            is_stopped.store(true, Ordering::Relaxed);
+            let (mut latencies, logs) = result?;
+            let rate = flood.await?? as f64 / start_time.elapsed().as_secs_f64();
+            println!("{name}\t{}\t{rate:.0}", format_latencies(&mut latencies));
+            self.client
+                .get_catalog_client()
+                .delete_timelines(&timelines)
+                .await?;
+            self.check_logs(logs).await?;
+        }
+        Ok(())
+    }
+
     /// The maximum is how long the slowest timeline has waited.
     async fn measure_failover(&mut self) -> Result<()> {
         println!("\nfault\ttimelines\tp50 ms\tp99 ms\tmax ms");
@@ -325,7 +395,7 @@ impl Benchmark {
         end_warmup: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<(Vec<Duration>, Vec<(TimelineId, Lsn)>)> {
         let (timelines, mut writer) = (
-            self.create_timelines(count).await?,
+            self.create_timelines(TENANT, count).await?,
             self.create_writer(uses_gateway)?,
         );
         timelines
