@@ -36,6 +36,7 @@ The first version sent no checksum at all, because `HttpRequestBody::is_empty` i
 
 An upload now marks its object with `x-amz-meta-walbroker-verified`. The comparison before a trim reads every block of a segment without that mark: one that 0.5.0 has
 uploaded, before or during the upgrade, and any in a directory, which verifies nothing. A damaged one raises `segment_mismatch`, and the replicas keep their bytes.
+A node that looks for a segment on behalf of a replica without the store does the same, unless it still runs 0.5.0.
 Reads are 2 MiB each, and 16 MiB at a time for each node. Segments that 0.5.0 has already trimmed cannot be repaired, and their reads fail by checksum as before.
 
 ## Probes

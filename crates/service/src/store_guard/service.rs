@@ -56,14 +56,25 @@ impl ObjectVerification for ObjectVerifier {
         let store = self.catalog.get_store().clone();
         let is_trusted = self.is_trusted() && !store.get_suspension().is_active();
         // The caller cancels after another verifier's answer, and a cancelled GET closes its connection.
-        let has_object = tokio::spawn(async move {
-            store
-                .has_matching_object(&object, request.first_block)
-                .await
-        })
-        .await
-        .map_err(|error| Status::unavailable(error.to_string()))?
-        .map_err(|error| Status::unavailable(error.to_string()))?;
+        let lookup = tokio::spawn({
+            let (store, object) = (store.clone(), object.clone());
+            async move {
+                store
+                    .has_matching_object(&object, request.first_block)
+                    .await
+            }
+        });
+        let result = lookup
+            .await
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        let mut has_object = result.map_err(|error| Status::unavailable(error.to_string()))?;
+        // This read can be long, so it ends with the call.
+        if has_object && request.precedes_discard {
+            let result = store.read_digest(&object.key, request.byte_count).await;
+            let digest = result.map_err(|error| Status::unavailable(error.to_string()))?;
+            // `object.digest` may cover only a suffix, and a damaged segment has no checksum.
+            has_object = digest.checksum != 0;
+        }
         Ok(Response::new(VerifyObjectResponse {
             has_object,
             is_trusted,

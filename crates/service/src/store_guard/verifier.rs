@@ -447,6 +447,7 @@ fn build_request(
         checksum: object.digest.checksum,
         first_block: first_segment_block.unwrap_or(0),
         is_old_segment: first_segment_block.is_some(),
+        precedes_discard: first_segment_block.is_some(),
     }
 }
 

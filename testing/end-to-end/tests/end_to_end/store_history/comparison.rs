@@ -282,6 +282,16 @@ async fn replica_that_has_moved_away_keeps_its_segments_until_it_can_compare_the
 
 #[tokio::test]
 async fn node_without_the_store_trims_only_segments_that_a_peer_finds() {
+    expect_trim_only_after_restore(None).await;
+}
+
+#[tokio::test]
+async fn node_without_the_store_keeps_a_segment_whose_unverified_upload_was_damaged() {
+    expect_trim_only_after_restore(Some(vec![0; SEGMENT_BYTES as usize])).await;
+}
+
+/// Removes the first segment, or replaces its bytes and keeps its checksums.
+async fn expect_trim_only_after_restore(replacement: Option<Vec<u8>>) {
     let mut fixture = Fixture::start(3).await;
     for node in [2, 3].map(NodeId) {
         fixture
@@ -292,6 +302,9 @@ async fn node_without_the_store_trims_only_segments_that_a_peer_finds() {
     let backup_path = fixture.cluster.get_directory().join("segment");
     std::fs::copy(&path, &backup_path).unwrap();
     fixture.remove_first_segment().await;
+    if let Some(data) = replacement {
+        std::fs::write(&path, data).unwrap();
+    }
     fixture.log.extend_to(&fixture.client, 12).await;
     fixture
         .wait_for_progress(LAGGING_NODE, |it| it.uploaded_lsn.0 == 12 * SEGMENT_BYTES)
