@@ -132,6 +132,7 @@ impl Simulation {
             }
             if self.world.now >= self.next_audit_time {
                 self.audit_disks();
+                self.repair_empty_timelines();
             }
         }
         self.world.now = end_time;
@@ -211,6 +212,20 @@ impl Simulation {
             Event::Store(request, None) => {
                 world.coverage.count_path("store.write_after_failure");
                 world.apply_store_request(request);
+            }
+        }
+    }
+
+    /// Acts as the operator who runs `timeline repair --all-empty`.
+    fn repair_empty_timelines(&mut self) {
+        for timeline in self.world.history.stopped_empty_timelines.clone() {
+            if let Some(spec) = self
+                .world
+                .catalog
+                .get_timeline(timeline)
+                .filter(|_| self.world.faults.is_empty())
+            {
+                self.repair_timeline(timeline, spec.start_lsn);
             }
         }
     }

@@ -147,6 +147,15 @@ impl World {
     /// Checks the result of an unverified start, whose first batch is durable.
     pub(crate) fn complete_recovery(&mut self, node: NodeId, verification: DiskVerification) {
         self.coverage.count_variant("start", &verification);
+        if verification == DiskVerification::Damaged {
+            let specs = self
+                .catalog
+                .iter_timelines()
+                .filter(|spec| spec.membership.contains(node));
+            self.history
+                .damaged_replicas
+                .extend(specs.map(|spec| (spec.id, node)));
+        }
         let disk = self.get_disk_mut(node);
         let expected = disk
             .expected_verification

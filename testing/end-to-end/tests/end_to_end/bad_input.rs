@@ -348,7 +348,6 @@ async fn ambiguous_setting_is_refused_from_every_source() {
         ("timeline_retention", "64"),
         ("replacement_rate", "100Mb"),
         ("tenant_rate_limit", "7=1MiB,default=50"),
-        ("trusted_tenants", "7,all"),
         ("store", "~/store"),
         ("tls_directory", "$HOME/tls"),
     ] {
@@ -367,13 +366,14 @@ async fn ambiguous_setting_is_refused_from_every_source() {
 }
 
 #[tokio::test]
-async fn persistent_recover_store_and_zero_replacement_timeout_are_refused() {
+async fn persistent_recover_store_and_invalid_values_are_refused() {
     const FLAG_MESSAGE: &str = "pass --recover-store on the command line";
     let directory = tempfile::tempdir().unwrap();
     for (key, value, expected_message) in [
         ("recover_store", "true", FLAG_MESSAGE),
         ("replacement_timeout", "0", "expected above 0"),
         ("replacement_timeout", "'0s'", "expected above 0"),
+        ("trusted_tenants", "'7,all'", "expected tenant ids"),
     ] {
         let content = format!("{key} = {value}");
         std::fs::write(directory.path().join("node.toml"), content).unwrap();

@@ -157,6 +157,10 @@ async fn restoring_every_disk_does_not_restore_a_deleted_timeline() {
     fixture
         .change_disks(|data_directory, snapshot| restore_directory(snapshot, data_directory))
         .await;
+    // The other timeline is empty on three old disks, so it may have lost commits.
+    let repair = ["timeline", "repair", "--all-empty", "--accept-loss"];
+    let report = fixture.cluster.run_command(&repair).await;
+    assert!(!report.contains(&fixture.timeline.to_string()), "{report}");
     fixture.wait_for_removal().await;
 
     let is_upload = |record: &RequestRecord| {

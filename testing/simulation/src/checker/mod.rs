@@ -47,6 +47,11 @@ pub(crate) struct History {
     publications: FxHashMap<(TimelineId, NodeId), Vec<Progress>>,
     /// The replicas that have lost their disk and have not been verified since.
     pub(crate) lost_replicas: BTreeSet<(TimelineId, NodeId)>,
+    /// The replicas that have started on a damaged disk and have not been verified since. Unlike
+    /// `lost_replicas`, it includes those of a timeline that was created after the loss.
+    pub(crate) damaged_replicas: BTreeSet<(TimelineId, NodeId)>,
+    /// The timelines without a commit that have stopped because every member is in `damaged_replicas`.
+    pub(crate) stopped_empty_timelines: BTreeSet<TimelineId>,
     pub(crate) expected_alarm: Option<Alarm>,
     /// The timelines of a faulty consumer, whose stream epochs expire.
     pub(crate) faulty_consumer_timelines: BTreeSet<TimelineId>,

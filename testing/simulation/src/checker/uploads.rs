@@ -75,7 +75,15 @@ impl World {
             }
             Event::Verified { timeline, .. } => {
                 self.history.lost_replicas.remove(&(timeline, node));
+                self.history.damaged_replicas.remove(&(timeline, node));
+                self.history.stopped_empty_timelines.remove(&timeline);
                 self.check_copies("a reconciliation", timeline);
+            }
+            Event::AlarmRaised {
+                timeline,
+                alarm: Alarm::LogLost,
+            } if self.is_empty_on_damaged_disks(timeline) => {
+                self.history.stopped_empty_timelines.insert(timeline);
             }
             Event::AlarmRaised { timeline, alarm } => {
                 let is_expected = alarm == Alarm::SegmentMismatch
@@ -87,5 +95,15 @@ impl World {
             }
             _ => {}
         }
+    }
+
+    /// No replica can tell such a timeline from one whose commits were on those three disks.
+    fn is_empty_on_damaged_disks(&self, timeline: TimelineId) -> bool {
+        self.catalog.get_timeline(timeline).is_some_and(|spec| {
+            let is_damaged =
+                |&node: &NodeId| self.history.damaged_replicas.contains(&(timeline, node));
+            self.get_committed_lsn(timeline) == spec.start_lsn
+                && spec.membership.members.iter().all(is_damaged)
+        })
     }
 }

@@ -247,7 +247,9 @@ impl Process for FaultyClientProcess {
         if let Some(script) = &mut self.script {
             if LOG_NODES.iter().all(|&node| self.links.is_open(node)) {
                 for (timeline, recipient, body) in script.drain(..) {
-                    let spec = catalog.get_timeline(timeline).expect("the timeline exists");
+                    let Some(spec) = catalog.get_timeline(timeline) else {
+                        continue;
+                    };
                     let nodes = spec.membership.iter_nodes();
                     for node in nodes.filter(|&node| recipient.is_none_or(|it| it == node)) {
                         self.links.send_request(node, timeline, body.clone());
