@@ -59,3 +59,6 @@ their violation. With the resumption's condition removed, 151 of 300 seeds fail,
 0 of 12,000 fail, with 1.2 million resumptions and 1.1 million comparisons.
 
 Reducing the model to two initial terms, to save time, made its check of reachability fail: three attempts cannot all open. It was restored.
+
+The simulation missed one fault, because its checker let any deposed writer get `content_mismatch`. A read that was started for the successor was compared
+with whichever append came first, so a deposed writer could get that reason instead of `fenced`. Only the open writer's appends are compared now, and the checker is strict.

@@ -231,11 +231,16 @@ impl<W> TimelineQueue<W> {
             Ok(log) => log,
             Err(error) => return self.fail_requests(driver, &Rejection::Driver(error)),
         };
+        // A deposed writer must get `Fenced`, and no mismatch with its successor's bytes.
+        let Opening::Open { writer_term, .. } = self.opening else {
+            return;
+        };
         let mut index = self.submitted_count;
         while let Some(Entry {
-            request: Request::Append { lsn, data, .. },
+            request: Request::Append { term, lsn, data },
             ..
         }) = self.entries.get_mut(index)
+            && *term == writer_term
             && *lsn == log_lsn
             && !log.is_empty()
         {

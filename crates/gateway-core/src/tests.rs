@@ -330,3 +330,19 @@ fn idle_opening_is_closed_and_early_if_there_are_too_many() {
         assert_eq!(fixture.sequencer.get_timeline_count(), 0);
     }
 }
+
+#[test]
+fn read_for_the_successor_does_not_answer_a_deposed_writer() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.append_data(1, 3, "def"), [RESUME]);
+    assert_eq!(fixture.finish_election(Term(6), 6), [Action::Read(3..6)]);
+    // The successor moves to another gateway while the read is slow.
+    fixture.driver.cancelled_ids.push(1);
+    fixture.interrupt_opening();
+    let (term, lsn, data) = (Term(4), Lsn(3), "xyz".into());
+    assert_eq!(
+        fixture.submit_request(2, Request::Append { term, lsn, data }),
+        [Action::Open(Delegation::Resume(term))]
+    );
+    assert_eq!(fixture.finish_read(3, "def"), []);
+}

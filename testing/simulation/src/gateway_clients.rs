@@ -279,7 +279,7 @@ impl World {
         let state = &self.history.gateway_clients[&client];
         let is_expected = match rejection {
             Rejection::Writer(WriterError::Fenced { .. }) => !is_last_writer,
-            Rejection::ContentMismatch { .. } => !is_last_writer || state.has_replaced_bytes,
+            Rejection::ContentMismatch { .. } => term != state.term || state.has_replaced_bytes,
             Rejection::Writer(WriterError::Sealed) => true,
             Rejection::AfterEnd { end_lsn } => {
                 assert!(
