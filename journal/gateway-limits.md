@@ -18,6 +18,19 @@ All tenants share a gateway's memory, its writers, its sessions with the log nod
 
 The first test of isolation passed with one share for all tenants: its neighbour used unary appends, which have a burst limit. It now uses a session too.
 
+## A flood still delayed its neighbour
+
+I assumed that the writer's queue was fair enough, because it gives tenants equal shares. The benchmark's `isolation` part disagreed. Beside a flood of
+1,000 timelines, a quiet tenant's p99 was 55 to 540 ms at the same gateway, and 27 to 40 ms at another. I suspected the runtime and the unread acknowledgements.
+Timestamps showed under 7 ms before the writer, and the rest inside it.
+
+The queue was flat: it weighted each timeline by its tenant's count, which is fair over a whole round. But a flood's timelines have nearly equal
+tags, so a quiet timeline with any lead waited for all of them. The queue now picks a tenant first, and then one of its timelines. On simulated
+log nodes with 256 heavy timelines, the quiet tenant's longest commit fell from 137 ms to 14 ms.
+
+The first small append still took 161 ms there. I blamed the flood's first burst, but a longer warm-up changed nothing. A log node that has seen only
+large appends writes batches of 60 ms, and grants credit to match. The test now sends a small append first, as the older one does.
+
 ## The catalog
 
 A watch by id only grows, and ends at 250,000 timelines.

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use walbroker_catalog::ConsumerSpec;
-use walbroker_core::flow::{FairQueue, QueuePosition};
 use walbroker_core::protocol::{AppendCredit, compute_cost};
-use walbroker_core::{Instant, Membership, NodeId, TimelineId};
+use walbroker_core::{Instant, Membership, NodeId, TenantId, TimelineId};
+
+use super::queue::{ScanPosition, SendQueue};
 
 /// No timeline waits for a replica that is this far beyond its credit. It is too slow to keep up.
 const MAX_AWAITED_EXCESS_COST: u64 = 64 << 20;
@@ -20,6 +21,7 @@ const QUIET_LEAD_COST: u64 = 16 << 10;
 /// What selects the credits that apply to a timeline.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Route {
+    pub(super) tenant: TenantId,
     pub(super) membership: Membership,
     pub(super) consumer: ConsumerSpec,
 }
@@ -68,7 +70,7 @@ impl LinkCredit {
 #[derive(Clone, Debug, Default)]
 pub(super) struct FlowControl {
     /// The timelines with held appends.
-    pub(super) queue: FairQueue<TimelineId, Route>,
+    pub(super) queue: SendQueue,
     /// Whether a timeline of `queue` may have become able to send.
     pub(super) is_dirty: bool,
     /// The open sessions.
@@ -138,24 +140,25 @@ impl FlowControl {
             && (self.exhausted_count == 0 || self.iter_exhausted(route).next().is_none())
     }
 
-    /// Returns the first waiting timeline after `previous` that may send.
-    pub(super) fn find_sendable(
-        &self,
+    /// Returns the next waiting timeline that may send, which the caller then lets send.
+    pub(super) fn start_turn(
+        &mut self,
         now: Instant,
-        previous: Option<QueuePosition<TimelineId>>,
-    ) -> Option<QueuePosition<TimelineId>> {
-        let mut waiting = self.queue.iter_after(previous);
-        waiting
-            .find_map(|(position, route)| self.may_send(now, position.1, route).then_some(position))
+        scan: &mut ScanPosition,
+    ) -> Option<TimelineId> {
+        let may_send = |timeline, route: &Route| self.may_send(now, timeline, route);
+        let (tenant, timeline) = self.queue.find_next(scan, may_send)?;
+        self.queue.start_turn(tenant, timeline);
+        Some(timeline.1)
     }
 
-    /// Notes that [`Self::find_sendable`] has found no more.
+    /// Notes that [`Self::start_turn`] has found no more.
     pub(super) fn finish_scan(&mut self, now: Instant) {
         self.is_dirty = false;
         let deadlines = self.links.values().map(|link| link.wait_deadline);
         self.wait_deadline = deadlines.filter(|&deadline| deadline > now).min();
         if self.exhausted_count == 0 {
-            self.queue.advance_time(None);
+            self.queue.reset_leads();
         }
     }
 
@@ -170,7 +173,7 @@ impl FlowControl {
             return self.iter_exhausted(route).next().is_none();
         }
         !self.iter_exhausted(route).any(|link| link.is_awaited(now))
-            || self.queue.get_lead(timeline) < QUIET_LEAD_COST
+            || self.queue.get_lead(route.tenant, timeline) < QUIET_LEAD_COST
     }
 
     fn iter_exhausted(&self, route: &Route) -> impl Iterator<Item = &LinkCredit> {

@@ -7,6 +7,7 @@
 mod batch_interval;
 mod capacity;
 mod flow;
+mod queue;
 mod table;
 mod timeline;
 
@@ -26,6 +27,7 @@ pub use self::batch_interval::BatchIntervalController;
 use self::capacity::BufferUsage;
 pub use self::capacity::MAX_BUFFER_BYTES;
 use self::flow::FlowControl;
+use self::queue::ScanPosition;
 use self::table::{TimelineIndex, TimelineTable};
 pub use self::timeline::Delegation;
 use self::timeline::TimelineWriter;
@@ -206,7 +208,7 @@ impl Writer {
             timeline.announce_commit(&mut self.context);
             (self.context.buffer_usage)
                 .remove_timeline(timeline.tenant, timeline.get_buffered_bytes());
-            self.context.flow.queue.remove_flow(id);
+            self.context.flow.queue.remove_timeline(timeline.tenant, id);
         }
     }
 
@@ -453,10 +455,8 @@ impl Writer {
         if !context.flow.is_dirty {
             return;
         }
-        let mut previous = None;
-        while let Some(position @ (_, id)) = context.flow.find_sendable(context.now, previous) {
-            previous = Some(position);
-            context.flow.queue.advance_time(previous);
+        let mut scan = ScanPosition::default();
+        while let Some(id) = context.flow.start_turn(context.now, &mut scan) {
             let timeline = self.timelines.get_timeline_mut(id);
             timeline
                 .expect("a closed timeline has left the queue")

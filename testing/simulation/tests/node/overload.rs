@@ -53,6 +53,26 @@ fn quiet_timeline_passes_heavy_ones_of_any_writer() {
 }
 
 #[test]
+fn quiet_tenant_waits_for_no_round_of_another_tenants_timelines() {
+    let mut fleet = start_fleet([(1, 0); 256].into_iter().chain([(2, 0)]));
+    let mut max_millis = 0;
+    // Without a recent small append, the nodes would write batches of 60 ms.
+    assert!(fleet.append_record(256, 100));
+    fleet.run_steps(1500, 0..256);
+    for _ in 0..40 {
+        assert!(fleet.append_record(256, 100));
+        let mut millis = 0;
+        while !fleet.is_committed(256..257) {
+            fleet.run_steps(1, 0..256);
+            millis += 1;
+        }
+        max_millis = max_millis.max(millis);
+    }
+    // The bound of a quiet timeline beside 8 heavy ones in one session.
+    assert!(max_millis <= 30, "{max_millis} ms");
+}
+
+#[test]
 fn tenants_share_equally_and_the_backlog_drains_within_a_second() {
     for (writer_count, sends_credit) in [(1, true), (8, true), (8, false)] {
         let mut fleet = start_fleet((0..8).map(|index| (index as u32 / 7, index % writer_count)));

@@ -42,7 +42,7 @@ impl TimelineWriter {
                 }
                 return;
             }
-            flow.queue.enqueue_flow(self.id, self.tenant, route);
+            flow.queue.enqueue_timeline(self.id, route);
             flow.is_dirty |= flow.may_send(context.now, self.id, &route);
         }
         let held = self.held.get_or_insert_default();
@@ -66,21 +66,22 @@ impl TimelineWriter {
         // A backlog from before the others waited exceeds its share of the buffer. It gets as many
         // shares of the rate, so that all backlogs commit in about the same time.
         let queue = &mut context.flow.queue;
-        let share_bytes = (MAX_BACKLOG_BYTES / queue.get_flow_count(self.tenant)).max(cost);
-        let cost = (cost * share_bytes).div_ceil(held.byte_count.max(share_bytes));
+        let share_bytes = (MAX_BACKLOG_BYTES / queue.get_timeline_count(self.tenant)).max(cost);
+        let timeline_cost = (cost * share_bytes).div_ceil(held.byte_count.max(share_bytes));
         held.byte_count -= self.end_lsn - start_lsn;
         if held.byte_count > 0 {
             let sent_count = held.chunks.partition_point(|chunk| chunk.0 < self.end_lsn);
             held.chunks.drain(..sent_count);
             self.held = Some(held);
         } else {
-            queue.dequeue_flow(self.id);
+            queue.dequeue_timeline(self.tenant, self.id);
         }
-        queue.charge_flow(self.id, self.tenant, cost);
+        queue.charge_turn(self.tenant, self.id, cost, timeline_cost);
     }
 
     pub(super) fn get_route(&self) -> Route {
         Route {
+            tenant: self.tenant,
             membership: self.membership,
             consumer: self.consumer,
         }

@@ -175,7 +175,7 @@ impl TimelineWriter {
     }
 
     fn update_route(&self, context: &mut Context) {
-        if let Some(route) = context.flow.queue.get_value_mut(self.id) {
+        if let Some(route) = context.flow.queue.get_route_mut(self.tenant, self.id) {
             (*route, context.flow.is_dirty) = (self.get_route(), true);
         }
     }
