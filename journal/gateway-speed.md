@@ -56,3 +56,18 @@ A killed process resets its connections. A silent one is pinged after 70 ms, and
 A plain timeout would also move a client that was itself paused, and each move costs an election for every timeline. The timeout doubles with
 successive moves, so an overload does not chase its clients in a circle. A subscriber of an idle timeline pings only every 2 s: at 70 ms,
 10,000 of them would send 140,000 pings a second.
+
+## The last run
+
+With the load average near 60 and falling, and the queue by tenant:
+
+| Measure | Result |
+|---|---|
+| 200,000 appends/s offered, three runs | 195,000 to 200,000 committed, at 4.0 to 5.4 µs. Direct writers got 194,000 to 196,000 from the same log nodes. |
+| Added at the median, 4 threads | 0.51 to 0.53 ms in four runs, and 0.76 in one |
+| The same with 1 thread; and without TLS | 0.37, 0.45 and 0.90 ms; 0.38 to 0.50 ms |
+| A quiet tenant's p99 beside 800,000 appends/s at its gateway; at the other | 21 to 36 ms; 13 to 19 ms |
+| Longest wait with 1, 1,000 and 10,000 timelines: killed; paused | 33, 35, 53 ms; 190, 189, 240 ms |
+
+**The target of 0.3 ms is missed.** A direct commit on tmpfs took 0.24 to 0.35 ms in the calmer runs, so the floor on this machine is already at the target.
+The benchmark pauses 3 ms before each append, which lets every core go idle. One thread for each connection could save about 0.1 ms.
