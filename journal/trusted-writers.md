@@ -54,5 +54,24 @@ had not believed, and is lowered to `commit_lsn`.
 The metadata write every 5 s looked like a part of the defence, because its comment named only the comparison after a crash. It was deleted, and every simulation test
 passed. It also stored `commit_lsn`: see [unreadable bytes](unreadable-bytes.md).
 
+## Measurements
+
+`rack-loss.toml` at full size, on an otherwise idle machine with 32 cores, in alternating runs. The two series ran on different machines.
+
+| Series | Build | Log node cores | Stall p99, ms |
+|---|---|---|---|
+| 1 | 0.4.0 | 12.6, 12.6, 12.9 | 33, 71, 53 |
+| 1 | `ec306631`, with a saturated load generator. A third run filled the disk with the files of earlier ones. | 14.2, 14.1 | 101, 131 |
+| 2 | 0.4.0 | 12.06, 12.27, 12.27 | 20, 26, 36 |
+| 2 | `87ba176f` with no deferral, which saves `commit_lsn` every 5 s | 12.67, 12.31, 12.83 | 53, 24, 34 |
+| 2 | `87ba176f`, which defers that save by 45 to 80 s while the writer continues | 12.39, 12.74, 12.35 | 42, 42, 24 |
+
+The first series suggested 1.5 more cores than 0.4.0, and the saves were the main suspect: up to 120,000 a second beside 900,000 appends to replicas.
+The second found 0.4 cores on average, and the deferral gained 0.1, which is within the spread of the runs. It was removed again, because it leaves a crashed
+replica an older `commit_lsn` for no proven gain.
+
+Six log nodes were sampled for 10 s in each run of 0.4.0 and of the deferral. Neither MD5 nor the tagged encoding is among the 28 most expensive functions, and
+none stands out against 0.4.0. What explains the first series is unknown: besides the machine, the later build has no detachment and no digests.
+
 Tests: `tenants::`, `faulty_tenant::`, `no_single_request_of_a_trusted_writer_disables_a_timeline`, `previous_disks::`,
 `previous_replica_elects_commits_and_serves_beside_one_and_two_upgraded_ones`.

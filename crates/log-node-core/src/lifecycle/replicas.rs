@@ -107,7 +107,7 @@ impl Replica {
                 lsn: witnessed_lsn,
             },
             saved_commit_lsn: acceptor.commit_lsn,
-            save_deferral_count: None,
+            is_save_scheduled: false,
             catch_up_target: ObservedCommit::default(),
             needs_maintenance: true,
             is_trim_held: false,

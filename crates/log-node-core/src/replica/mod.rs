@@ -46,8 +46,8 @@ pub(crate) struct Replica {
     pub(crate) page_durable_lsn: Lsn,
     /// The disk has at least this `commit_lsn` once the queued writes are durable.
     pub(crate) saved_commit_lsn: Lsn,
-    /// Present while the timeline is in [`Context::commit_saves`]: how often that save may still be deferred.
-    pub(crate) save_deferral_count: Option<u8>,
+    /// Whether the timeline is in [`Context::commit_saves`].
+    pub(crate) is_save_scheduled: bool,
     pub(crate) observed_commit: ObservedCommit,
     /// The part of `observed_commit` that should have arrived from the writer by now.
     pub(crate) catch_up_target: ObservedCommit,

@@ -13,11 +13,8 @@ use crate::replica::Replica;
 
 /// Limits the committed terms that a history keeps for untrimmed bytes. Every state carries them.
 const MAX_KEPT_TERM_COUNT: usize = 16;
-/// An append writes no metadata. `commit_lsn` follows after this delay, unless the writer continues.
+/// An active replica writes its metadata this often, so that an append writes none.
 const COMMIT_SAVE_DELAY: Duration = Duration::from_secs(5);
-/// A continuing writer defers the save this often, or up to twice that, which spreads a node's saves.
-/// See `journal/trusted-writers.md` for their cost.
-const MIN_SAVE_DEFERRAL_COUNT: u8 = 8;
 
 impl Replica {
     /// Learns that `term` was elected, and that `commit_lsn` was committed in it or earlier.
@@ -46,8 +43,8 @@ impl Replica {
             .max(oldest.map_or(Lsn(0), |entry| entry.lsn + 1))
     }
 
-    /// Stores `commit_lsn` at once if it covers another segment, and otherwise once the writer
-    /// pauses, or within 80 s. After a crash, only the stored part is safe from truncation by a pruned history.
+    /// Stores `commit_lsn` at once if it covers another segment, and otherwise within
+    /// [`COMMIT_SAVE_DELAY`]. After a crash, only the stored part is safe from truncation by a pruned history.
     pub(crate) fn save_commit(&mut self, context: &mut Context) {
         let commit_lsn = self.acceptor.commit_lsn;
         if commit_lsn <= self.saved_commit_lsn {
@@ -56,26 +53,15 @@ impl Replica {
         if self.spec.segment_size.round_down(commit_lsn) > self.saved_commit_lsn {
             self.saved_commit_lsn = commit_lsn;
             self.save_positions(context);
-        } else if self.save_deferral_count.is_none() {
-            let jitter = self.spec.id.hash_with_node(context.node) as u8 % MIN_SAVE_DEFERRAL_COUNT;
-            self.schedule_save(context, MIN_SAVE_DEFERRAL_COUNT + jitter);
+        } else if !std::mem::replace(&mut self.is_save_scheduled, true) {
+            context
+                .commit_saves
+                .push_back((context.now + COMMIT_SAVE_DELAY, self.spec.id));
         }
-    }
-
-    fn schedule_save(&mut self, context: &mut Context, deferral_count: u8) {
-        self.save_deferral_count = Some(deferral_count);
-        context
-            .commit_saves
-            .push_back((context.now + COMMIT_SAVE_DELAY, self.spec.id));
     }
 
     pub(crate) fn run_scheduled_save(&mut self, context: &mut Context) {
-        if let Some(deferral_count @ 1..) = self.save_deferral_count.take()
-            && context.now - self.last_writer_time < COMMIT_SAVE_DELAY / 2
-        {
-            return self.schedule_save(context, deferral_count - 1);
-        }
-        self.saved_commit_lsn = self.acceptor.commit_lsn;
+        (self.saved_commit_lsn, self.is_save_scheduled) = (self.acceptor.commit_lsn, false);
         self.save_positions(context);
     }
 
