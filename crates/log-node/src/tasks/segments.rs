@@ -194,8 +194,12 @@ impl Storage {
     }
 
     async fn confirm_segment_upload(&self, written: WrittenSegment) -> anyhow::Result<()> {
-        let key = format_segment_key(written.timeline, written.segment);
-        Ok(self.verifier.confirm_upload(&key).await?)
+        let object = ObjectReference {
+            key: format_segment_key(written.timeline, written.segment),
+            digest: written.digest,
+        };
+        self.verifier.require_no_miss(&object).await?;
+        Ok(self.verifier.confirm_upload(&object.key).await?)
     }
 }
 

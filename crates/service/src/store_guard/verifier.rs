@@ -228,6 +228,25 @@ impl ObjectVerifier {
         })
     }
 
+    /// Fails if other log nodes miss the segment `object`, which this process has stored, as they do
+    /// when it reaches an exact copy of the store. Silent nodes do not stop an upload.
+    pub async fn require_no_miss(&self, object: &ObjectReference) -> Result<(), StoreError> {
+        if self.is_backing_off() {
+            return Ok(());
+        }
+        let round = self.ask_verifiers(object, Some(0), ROUND_TIMEOUT).await;
+        if round.has_miss && round.result != VerificationResult::Verified {
+            self.catalog.get_store().get_suspension().request_check();
+            return Err(StoreError::Unverified {
+                key: object.key.clone(),
+            });
+        }
+        if !round.has_match && round.result != VerificationResult::Verified {
+            *self.silence_time.lock() = Some(Instant::now());
+        }
+        Ok(())
+    }
+
     /// Returns whether [`Self::confirm_segment`] fails at once, because no log node has just answered.
     pub fn is_backing_off(&self) -> bool {
         (self.silence_time.lock()).is_some_and(|time| time.elapsed() < SILENCE_RETRY_DELAY)
