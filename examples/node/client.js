@@ -186,6 +186,8 @@ export class Client {
 
 class Writer {
   #client;
+  /** Equal records at one LSN would count as repetitions of one append, so appends take turns. */
+  #lastAppend = Promise.resolve();
 
   /**
    * @param {Client} client
@@ -201,10 +203,17 @@ class Writer {
   }
 
   /**
-   * Commits `data` at `endLsn`. Await it before the next one. After a timeout, repeating it duplicates nothing.
+   * Commits `data` after the earlier appends. After a timeout, repeating it duplicates nothing.
    * @param {Uint8Array} data
    */
-  async append(data) {
+  append(data) {
+    const append = this.#lastAppend.then(() => this.#appendAtEnd(data));
+    this.#lastAppend = append.catch(() => {});
+    return append;
+  }
+
+  /** @param {Uint8Array} data */
+  async #appendAtEnd(data) {
     const { timeline, term, endLsn } = this;
     for (let offset = 0; offset < data.length; offset += MAX_REQUEST_BYTES) {
       const [lsn, part] = [endLsn + BigInt(offset), data.subarray(offset, offset + MAX_REQUEST_BYTES)];

@@ -2,6 +2,7 @@
 
 import os
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -40,6 +41,14 @@ def test_append_above_the_message_limit_is_readable(client, timeline):
     assert client.describe_timeline(timeline).commit_lsn == len(data)
     assert read_bytes(client, timeline) == data
     assert read_bytes(client, timeline, 5, 9) == data[5:9]
+
+
+def test_concurrent_equal_appends_are_all_stored(client, timeline):
+    writer = client.open_writer(timeline)
+    with ThreadPoolExecutor(10) as executor:
+        end_lsns = list(executor.map(writer.append, [b"+1\n"] * 10))
+    assert sorted(end_lsns) == list(range(3, 31, 3))
+    assert read_bytes(client, timeline) == b"+1\n" * 10
 
 
 def test_subscription_starts_at_its_lsn(client, timeline):

@@ -1,6 +1,7 @@
 """The calls of `gateway.proto`."""
 
 import secrets
+import threading
 from collections.abc import Iterator, Sequence
 from os import PathLike
 from pathlib import Path
@@ -25,13 +26,15 @@ class Chunk(NamedTuple):
 
 
 class Writer:
-    """The one writer of a timeline, from `Client.open_writer`. Use it from one thread at a time."""
+    """The one writer of a timeline, from `Client.open_writer`. Concurrent appends take turns."""
 
     def __init__(self, gateways: Gateways, timeline: str, term: int, end_lsn: int) -> None:
         self._gateways = gateways
         self.timeline = timeline
         self.term = term
         self.end_lsn = end_lsn
+        # Equal records at one LSN would count as repetitions of one append.
+        self._lock = threading.Lock()
 
     def append(self, data: bytes) -> int:
         """Commits `data` at `end_lsn`, and returns the new `end_lsn`.
@@ -39,6 +42,10 @@ class Writer:
         After an error the log may have any prefix of `data`. If the error is transient, call it
         again with the same `data`, which duplicates nothing.
         """
+        with self._lock:
+            return self._append_at_end(data)
+
+    def _append_at_end(self, data: bytes) -> int:
         for offset in range(0, len(data), _MAX_REQUEST_BYTES):
             request = messages.AppendRequest(
                 timeline=self.timeline,
