@@ -197,6 +197,7 @@ async fn reflection_lists_only_the_served_services() {
         [
             "walbroker.v1.Broker",
             "walbroker.v1.FleetHealth",
+            "walbroker.v1.GatewayRegistry",
             "grpc.health.v1.Health",
             "grpc.reflection.v1.ServerReflection",
             "grpc.reflection.v1alpha.ServerReflection",

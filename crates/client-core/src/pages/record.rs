@@ -42,7 +42,7 @@ static MARKER_FINDER: LazyLock<Finder<'static>> = LazyLock::new(|| Finder::new(&
 /// A log record that a page server understands.
 ///
 /// ```
-/// use walbroker_page_core::{Record, RecordDecoder};
+/// use walbroker_client_core::pages::{Record, RecordDecoder};
 ///
 /// let record = Record::Update { page_number: 7, offset: 100, data: b"hello" };
 /// let mut log = b"bytes that are not a record".to_vec();
@@ -57,7 +57,7 @@ static MARKER_FINDER: LazyLock<Finder<'static>> = LazyLock::new(|| Finder::new(&
 ///     });
 /// }
 /// assert_eq!(record_count, 1);
-/// # Ok::<(), walbroker_page_core::RecordError>(())
+/// # Ok::<(), walbroker_client_core::pages::RecordError>(())
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Record<'a> {
