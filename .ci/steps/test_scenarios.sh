@@ -1,6 +1,7 @@
 # shellcheck shell=bash
 # The small scenarios that `cargo test` ignores.
-default_steps+=(test_scenarios)
+# They check the promised times, so they share neither the cores nor the disk with another step.
+exclusive_steps+=(test_scenarios)
 
 test_scenarios() {
   cargo test --locked --workspace --test scenarios -- --ignored
