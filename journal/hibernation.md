@@ -107,4 +107,5 @@ one to three tests. A wake-up without a write failed none, so it has its own tes
 - A damaged or empty disk wakes all its replicas at once, and so does a peer without the group. That needs a window.
 - Offloaded bytes keep a replica awake, and disk pressure wakes those with bytes. Partial segments end both.
 - A replica that differs only in an external consumer's claim wakes at each comparison, as does the third replica beside two with open streams.
+- A woken replica has no writer session, so `timeline status` would call a connected `ingest` absent.
 - A writer that a seal has superseded repeats its announcement until its next append, which keeps one replica awake.

@@ -78,3 +78,13 @@ whose deletion had an unknown outcome. The first two were corrected.
 
 `store adopt` and the recovery of a bucket, `cluster upgrade` under load, PostgreSQL, the Python and Node clients, isolation between tenants, clock jumps,
 the loss of writes that had returned without a sync, release builds, and more than one machine.
+
+## The exact copy
+
+An upload now fails if other log nodes answer that they miss its object, and still needs no answer. Requiring a confirmation, as 0.5.0 did,
+would bring back the stalled uploads of a node that alone reaches the store. Reads from a diverged exact copy are still served.
+
+## Rack loss beside 0.4.0
+
+A first alternating series of `rack-loss` on a quiet machine gave stall p99s of 33, 71 and 53 ms on ec88a20 (12.6 to 12.9 log node cores), and 101 and
+131 ms on ec306631 (14.1 to 14.2 cores, with a saturated generator; its third run filled the disk). That commit still had the store's cross-checks.
