@@ -154,7 +154,7 @@ impl Catalog {
         }
         for (timeline, spec) in self.iter_timeline_changes(previous) {
             match spec {
-                Some(spec) => batch.timelines.push(*spec),
+                Some(spec) => batch.timelines.push(spec),
                 None if self.is_deleted(timeline) => {}
                 None => batch.removed_timelines.push(timeline),
             }
@@ -246,7 +246,7 @@ impl Catalog {
         }
         if has_lost_shard {
             for spec in previous.iter_timelines() {
-                if !self.is_in_scope(spec) {
+                if !self.is_in_scope(&spec) {
                     self.remove_timeline(spec.id);
                 }
             }

@@ -344,7 +344,7 @@ impl Catalog {
         timeline: TimelineId,
         node: Option<NodeId>,
     ) -> Result<(), CatalogError> {
-        let spec = *self.require_timeline(timeline)?;
+        let spec = self.require_timeline(timeline)?;
         if matches!(spec.consumer, ConsumerSpec::Shard(_)) {
             return Err(CatalogError::ShardConsumer(timeline));
         }
@@ -364,7 +364,7 @@ impl Catalog {
         timeline: TimelineId,
         replacement: Replacement,
     ) -> Result<(), CatalogError> {
-        let mut spec = *self.require_timeline(timeline)?;
+        let mut spec = self.require_timeline(timeline)?;
         let Replacement { leaving, joining } = replacement;
         if spec.membership.replacement.is_some() {
             return Err(CatalogError::MoveInProgress(timeline));
@@ -396,7 +396,7 @@ impl Catalog {
         version: MembershipVersion,
         get_members: fn(&Membership) -> [NodeId; 3],
     ) -> Result<(), CatalogError> {
-        let mut spec = *self.require_timeline(timeline)?;
+        let mut spec = self.require_timeline(timeline)?;
         if spec.membership.version != version || spec.membership.replacement.is_none() {
             return Err(CatalogError::StaleMove { timeline, version });
         }
@@ -419,7 +419,7 @@ impl Catalog {
     }
 
     /// Returns a timeline, or an error that distinguishes a deleted timeline from an unknown one.
-    pub fn require_timeline(&self, timeline: TimelineId) -> Result<&TimelineSpec, CatalogError> {
+    pub fn require_timeline(&self, timeline: TimelineId) -> Result<TimelineSpec, CatalogError> {
         if !self.scope.includes_id(timeline) {
             self.require_full_scope()?;
         }

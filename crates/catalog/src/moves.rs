@@ -59,8 +59,8 @@ impl Catalog {
             for leaving in spec.membership.members {
                 if nodes.contains(&leaving)
                     && let Some(planned) = planner
-                        .choose_move(spec, leaving, Reach::Neighbourhood)
-                        .or_else(|| planner.choose_move(spec, leaving, Reach::Fleet))
+                        .choose_move(&spec, leaving, Reach::Neighbourhood)
+                        .or_else(|| planner.choose_move(&spec, leaving, Reach::Fleet))
                 {
                     planner.add_move(planned);
                     break;
@@ -104,7 +104,7 @@ impl Catalog {
     }
 
     /// The hash order mixes timelines that were created together, which may be equally busy.
-    fn list_movable_timelines(&self, may_leave: impl Fn(&NodeId) -> bool) -> Vec<&TimelineSpec> {
+    fn list_movable_timelines(&self, may_leave: impl Fn(&NodeId) -> bool) -> Vec<TimelineSpec> {
         let mut specs: Vec<_> = self
             .iter_timelines()
             .filter(|spec| spec.membership.replacement.is_none())

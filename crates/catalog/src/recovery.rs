@@ -86,7 +86,7 @@ impl Catalog {
             if self.is_deleted(spec.id) {
                 next.tables.consumer_versions.remove(&spec.id);
             } else {
-                next.put_timeline(self.merge_timeline(known, spec, is_later));
+                next.put_timeline(self.merge_timeline(known, &spec, is_later));
             }
         }
         for (&timeline, &tenant) in &known.tombstones {
@@ -106,9 +106,9 @@ impl Catalog {
 
     /// Merges `spec`, a timeline of `known`, with this catalog's entry.
     fn merge_timeline(&self, known: &Self, spec: &TimelineSpec, is_later: bool) -> TimelineSpec {
-        let restored = self.get_timeline(spec.id).unwrap_or(spec);
+        let restored = self.get_timeline(spec.id).unwrap_or(*spec);
         let is_newer = (restored.membership.version, false) < (spec.membership.version, is_later);
-        let base = if is_newer { spec } else { restored };
+        let base = if is_newer { *spec } else { restored };
         let is_forked = [spec.consumer, restored.consumer].contains(&ConsumerSpec::NONE)
             && self.has_forked_change(known, |it| &it.consumer_versions, spec.id);
         let order = known.compare_changes(self, |it| &it.consumer_versions, spec.id);
@@ -120,7 +120,7 @@ impl Catalog {
             None if restored.consumer == ConsumerSpec::NONE => spec.consumer,
             Some(Ordering::Equal) | None => base.consumer,
         };
-        TimelineSpec { consumer, ..*base }
+        TimelineSpec { consumer, ..base }
     }
 
     /// Takes the state of `node` and the declaration of its loss from `source`, unless it is removed.

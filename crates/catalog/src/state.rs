@@ -185,13 +185,30 @@ impl Catalog {
     }
 
     /// Returns a timeline, if it exists and is in scope.
-    pub fn get_timeline(&self, timeline: TimelineId) -> Option<&TimelineSpec> {
-        self.timelines.get(&timeline)
+    pub fn get_timeline(&self, timeline: TimelineId) -> Option<TimelineSpec> {
+        self.timelines.get(&timeline).copied()
     }
 
     /// Iterates over the timelines in scope, in id order.
-    pub fn iter_timelines(&self) -> impl Iterator<Item = &TimelineSpec> {
-        self.timelines.values()
+    pub fn iter_timelines(&self) -> impl Iterator<Item = TimelineSpec> {
+        self.timelines.values().copied()
+    }
+
+    /// Iterates in id order over the timelines in scope whose id is at least `first`.
+    pub fn iter_timelines_from(&self, first: TimelineId) -> impl Iterator<Item = TimelineSpec> {
+        self.timelines.range(first..).map(|(_, spec)| *spec)
+    }
+
+    /// Iterates in id order over the timelines of which `node` is a member or the joining node.
+    pub fn iter_node_timelines(&self, node: NodeId) -> impl Iterator<Item = TimelineSpec> {
+        self.iter_timelines()
+            .filter(move |spec| spec.membership.contains(node))
+    }
+
+    /// Iterates in id order over the timelines of `shard`.
+    pub fn iter_shard_timelines(&self, shard: ShardId) -> impl Iterator<Item = TimelineSpec> {
+        self.iter_timelines()
+            .filter(move |spec| spec.consumer == ConsumerSpec::Shard(shard))
     }
 
     /// Iterates over the timelines that differ from `previous`, with `None` for one that is no
@@ -199,7 +216,7 @@ impl Catalog {
     pub fn iter_timeline_changes<'a>(
         &'a self,
         previous: &'a Self,
-    ) -> impl Iterator<Item = (TimelineId, Option<&'a TimelineSpec>)> {
+    ) -> impl Iterator<Item = (TimelineId, Option<TimelineSpec>)> {
         previous
             .timelines
             .diff(&self.timelines)
@@ -207,7 +224,7 @@ impl Catalog {
                 DiffItem::Add(id, spec)
                 | DiffItem::Update {
                     new: (id, spec), ..
-                } => (*id, Some(spec)),
+                } => (*id, Some(*spec)),
                 DiffItem::Remove(id, _) => (*id, None),
             })
     }
@@ -216,7 +233,7 @@ impl Catalog {
     pub fn iter_changed_specs<'a>(
         &'a self,
         previous: &'a Self,
-    ) -> impl Iterator<Item = &'a TimelineSpec> {
+    ) -> impl Iterator<Item = TimelineSpec> {
         previous
             .timelines
             .diff(&self.timelines)
@@ -224,6 +241,7 @@ impl Catalog {
                 DiffItem::Add(_, spec) | DiffItem::Remove(_, spec) => once(spec).chain(None),
                 DiffItem::Update { old, new } => once(old.1).chain(Some(new.1)),
             })
+            .copied()
     }
 
     /// Returns whether `timeline` has a tombstone that is not archived. Node and fleet scopes hold

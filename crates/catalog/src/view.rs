@@ -150,7 +150,7 @@ impl CatalogView {
         let mut batch = self.visible.compute_batch(&self.sent);
         for timeline in std::mem::take(&mut self.unsent) {
             match self.source.get_timeline(timeline) {
-                Some(spec) => batch.timelines.push(*spec),
+                Some(spec) => batch.timelines.push(spec),
                 None => batch.removed_timelines.push(timeline),
             }
         }

@@ -108,10 +108,10 @@ impl ClientError {
     /// Returns `spec`, unless the log nodes would treat it as unknown to `identity`.
     pub(crate) fn check_tenant(
         identity: Identity,
-        spec: &TimelineSpec,
+        spec: TimelineSpec,
     ) -> Result<TimelineSpec, Self> {
         match identity.can_see_tenant(spec.tenant) {
-            true => Ok(*spec),
+            true => Ok(spec),
             false => Err(Self::PermissionDenied {
                 timeline: spec.id,
                 identity,

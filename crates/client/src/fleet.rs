@@ -287,7 +287,11 @@ log node {node} stopped copying timeline {timeline}: check its disk budget"
         let probes: Vec<_> = catalog
             .iter_timelines()
             .filter(|spec| spec.membership.contains(node))
-            .flat_map(|spec| spec.membership.iter_peers(node).map(|peer| (peer, spec.id)))
+            .flat_map(|spec| {
+                spec.membership
+                    .iter_peers(node)
+                    .map(move |peer| (peer, spec.id))
+            })
             .collect();
         let mut results = stream::iter(probes)
             .map(|probe| send_probe(&self.reader, probe))

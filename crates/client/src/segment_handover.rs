@@ -158,12 +158,7 @@ impl SegmentHandover<'_> {
 
     async fn scan_timelines(&self, is_included: impl Fn(TimelineId) -> bool) -> MissingSegments {
         let catalog = self.catalog.get_catalog();
-        let specs = Vec::from_iter(
-            catalog
-                .iter_timelines()
-                .filter(|spec| is_included(spec.id))
-                .copied(),
-        );
+        let specs = Vec::from_iter(catalog.iter_timelines().filter(|spec| is_included(spec.id)));
         let mut scan = find_missing_segments(
             self.transport,
             self.reader,

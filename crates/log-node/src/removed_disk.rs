@@ -43,7 +43,7 @@ pub(crate) async fn report_lost_commits(
         &LogReader::start_with_role(transport.clone(), client.clone(), REQUEST_TIMEOUT, role);
     let comparisons = Vec::from_iter(stored.timelines.iter().filter_map(|stored| {
         let spec = catalog.get_timeline(stored.timeline)?;
-        Some(async move { (spec.id, report_lost_commit(reader, spec, stored).await) })
+        Some(async move { (spec.id, report_lost_commit(reader, &spec, stored).await) })
     }));
     let mut results = stream::iter(comparisons).buffered(MAX_PARALLEL_TIMELINE_COUNT);
     let (mut ids, mut unchecked_count) = (Vec::new(), 0);

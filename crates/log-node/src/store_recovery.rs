@@ -194,11 +194,7 @@ async fn exchange_summaries(
         .iter_timelines()
         .filter(|spec| spec.membership.contains(node));
     let (mut replicas, mut peers) = (BTreeMap::new(), BTreeSet::new());
-    for replica in specs
-        .copied()
-        .map(StoredReplica::new)
-        .chain(stored_replicas)
-    {
+    for replica in specs.map(StoredReplica::new).chain(stored_replicas) {
         peers.extend(replica.spec.membership.iter_peers(node));
         replicas.insert(replica.spec.id, replica);
     }

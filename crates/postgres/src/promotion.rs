@@ -49,7 +49,7 @@ pub(crate) async fn find_predecessor(
             .filter(|spec| find_switch_lsn(server, &catalog, spec).is_some()),
     );
     let get_rank = |spec: &TimelineSpec| (spec.tenant == tenant, spec.id.get_postgres_timeline());
-    let best_rank = candidates.iter().map(|spec| get_rank(spec)).max();
+    let best_rank = candidates.iter().map(get_rank).max();
     candidates.retain(|spec| Some(get_rank(spec)) == best_rank);
     if candidates.len() > 1 && candidates[0].tenant == tenant {
         // An interrupted `init` can leave an empty, unlinked timeline, which no server continues.

@@ -150,7 +150,7 @@ async fn require_no_timeline(
         .await
         .map_err(ClientError::from)?;
     // The newest timeline of each lineage, by the id that the server's own has in that lineage.
-    let mut lineages = BTreeMap::<_, &TimelineSpec>::new();
+    let mut lineages = BTreeMap::<_, TimelineSpec>::new();
     for spec in catalog.iter_timelines() {
         let timeline = spec
             .id
@@ -177,7 +177,7 @@ async fn require_no_timeline(
         }
         let has_slot = has_slot(SlotName::Ingest(timeline)).await?;
         if has_slot || newest.tenant == tenant {
-            let is_sealed = newest.id != timeline || read_seal_promise(client, newest).await?;
+            let is_sealed = newest.id != timeline || read_seal_promise(client, &newest).await?;
             candidates.push((has_slot, !is_sealed, timeline));
         }
     }

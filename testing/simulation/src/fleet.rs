@@ -220,8 +220,7 @@ impl Simulation {
 
     /// Returns the catalog entry of a timeline that is not deleted.
     pub fn get_spec(&self, timeline: TimelineId) -> TimelineSpec {
-        *self
-            .world
+        self.world
             .catalog
             .require_timeline(timeline)
             .expect("the timeline exists")

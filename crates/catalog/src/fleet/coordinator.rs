@@ -369,7 +369,7 @@ impl Coordinator {
                 self.planned_moves.push_front(planned);
             } else if let [Some(first), Some(second)] = staying
                 && let Some(spec) = catalog.get_timeline(timeline)
-                && let size = CopySize::new(spec, [first, second])
+                && let size = CopySize::new(&spec, [first, second])
                 && (self.joining_nodes).reserve_space(now, timeline, replacement.joining, size)
             {
                 let seconds =

@@ -82,7 +82,7 @@ async fn verify_store(arguments: Arguments) -> anyhow::Result<()> {
         Ok(specs) => specs,
         Err(error) => {
             check.report_problem(format!("{error:#}"));
-            catalog.iter_timelines().copied().collect()
+            catalog.iter_timelines().collect()
         }
     };
     let running_nodes = node_positions
@@ -247,7 +247,7 @@ impl StoreCheck {
             }
         }
         self.store.check_archive(&catalog).await?;
-        Ok(catalog.iter_timelines().copied().collect())
+        Ok(catalog.iter_timelines().collect())
     }
 
     /// Returns the number of segments.

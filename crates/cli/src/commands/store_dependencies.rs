@@ -76,11 +76,7 @@ pub(super) async fn query_positions(
         sleep(RETRY_DELAY).await;
         // A replica may have moved, or its timeline may be deleted.
         if let Ok(catalog) = client.get_catalog_client().refresh_catalog().await {
-            specs = Vec::from_iter(
-                specs
-                    .iter()
-                    .filter_map(|it| catalog.get_timeline(it.id).copied()),
-            );
+            specs = Vec::from_iter(specs.iter().filter_map(|it| catalog.get_timeline(it.id)));
         }
     }
 }

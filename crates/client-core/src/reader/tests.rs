@@ -22,7 +22,7 @@ struct Fixture {
 impl Fixture {
     fn new(operation: Operation) -> Self {
         let catalog = build_catalog(3, 3, 1, 1);
-        let spec = *catalog.iter_timelines().next().unwrap();
+        let spec = catalog.iter_timelines().next().unwrap();
         let mut reader = Reader::new(TIMEOUT);
         for node in spec.membership.iter_nodes() {
             reader.handle_link_event(node, LinkEvent::Opened);

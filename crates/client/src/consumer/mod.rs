@@ -3,6 +3,7 @@
 #[cfg(feature = "clap")]
 mod arguments;
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -118,7 +119,14 @@ impl LogConsumer {
 
     /// Streams the timeline from `lsn`: see [`Consumer::add_timeline`]. It does not report `lsn` as
     /// durable.
-    pub fn add_timeline(&mut self, spec: &TimelineSpec, claim: u64, lsn: Lsn, term: Term) {
+    pub fn add_timeline(
+        &mut self,
+        spec: impl Borrow<TimelineSpec>,
+        claim: u64,
+        lsn: Lsn,
+        term: Term,
+    ) {
+        let spec = spec.borrow();
         self.copy_consumer_version(spec.id);
         self.consumer.add_timeline(spec, claim, lsn, term);
         self.register_timeline(spec);
@@ -265,11 +273,11 @@ impl LogConsumer {
             {
                 let is_assigned =
                     |spec: &TimelineSpec| spec.consumer == ConsumerSpec::External(self.node);
-                if !is_assigned(spec)
+                if !is_assigned(&spec)
                     && self
                         .applied_catalog
                         .get_timeline(spec.id)
-                        .is_some_and(is_assigned)
+                        .is_some_and(|spec| is_assigned(&spec))
                 {
                     self.consumer.fence_timeline(spec.id);
                 }

@@ -166,7 +166,7 @@ impl SubscriberTask {
         let spec = self.applied_catalog.require_timeline(timeline)?;
         let commands = self.commands.upgrade().ok_or(ClientError::Closed)?;
         let entry = self.feeds.entry(timeline).or_insert_with(|| {
-            self.subscriber.add_timeline(spec);
+            self.subscriber.add_timeline(&spec);
             FeedEntry {
                 sender: watch::Sender::new(Feed::new(spec.start_lsn)),
                 handle_count: 0,

@@ -237,11 +237,11 @@ impl LogNode {
             (self.hibernating.get_record(timeline), &self.applied_catalog)
         {
             let spec = catalog.get_timeline(timeline);
-            if spec == Some(&record.decode_metadata().spec) {
+            if spec == Some(record.decode_metadata().spec) {
                 let context = &mut self.context;
                 return context
                     .observations
-                    .track_timeline(context.now, timeline, spec);
+                    .track_timeline(context.now, timeline, spec.as_ref());
             }
             self.wake_replica(timeline);
         }
@@ -253,7 +253,7 @@ impl LogNode {
             .filter(|spec| spec.membership.contains(context.node));
         context
             .observations
-            .track_timeline(context.now, timeline, spec);
+            .track_timeline(context.now, timeline, spec.as_ref());
         if let (Some(spec), Some(replica)) = (spec, self.replicas.get_replica(timeline))
             && replica.spec.consumer != spec.consumer
         {
@@ -292,7 +292,7 @@ impl LogNode {
             }
             (Some(spec), None) => self.replicas.insert_replica(|index| {
                 let mut replica =
-                    Replica::create(context, index, spec, self.outdated.find_unverified_cause());
+                    Replica::create(context, index, &spec, self.outdated.find_unverified_cause());
                 replica.consumer_node = catalog.get_consumer_node(spec.consumer);
                 replica
             }),

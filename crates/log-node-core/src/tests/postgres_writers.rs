@@ -12,7 +12,7 @@ const POSTGRES_TIMELINE: TimelineId = TimelineId {
 };
 
 pub(super) fn create_postgres_timeline(cluster: &mut Cluster) -> TimelineId {
-    let mut spec = *cluster.catalog.get_timeline(TIMELINE).unwrap();
+    let mut spec = cluster.catalog.get_timeline(TIMELINE).unwrap();
     (spec.id, spec.consumer) = (POSTGRES_TIMELINE, ConsumerSpec::NONE);
     spec.start_lsn = Lsn(spec.segment_size.to_bytes());
     assert!(spec.is_postgres());

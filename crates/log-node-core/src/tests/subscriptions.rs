@@ -40,7 +40,7 @@ fn build_client_role(tenant: u32) -> SessionRole {
 #[test]
 fn subscriptions_of_a_tenant_displace_only_each_other() {
     let mut cluster = Cluster::start();
-    let spec = *cluster.catalog.get_timeline(TIMELINE).unwrap();
+    let spec = cluster.catalog.get_timeline(TIMELINE).unwrap();
     let node = cluster.catalog.get_consumer_node(spec.consumer).unwrap();
     let page_server = SessionRole::Consumer { node, tenant: None };
     let protected_sessions = [

@@ -13,7 +13,7 @@ const OTHER_CONSUMER: NodeId = NodeId(5007);
 
 /// Returns the session of the timeline's writer with the first node.
 fn open_other_timeline(cluster: &mut Cluster) -> SessionId {
-    let mut spec = *cluster.catalog.get_timeline(TIMELINE).unwrap();
+    let mut spec = cluster.catalog.get_timeline(TIMELINE).unwrap();
     (spec.id, spec.tenant) = (OTHER_TIMELINE, OTHER_TENANT);
     spec.consumer = ConsumerSpec::External(OTHER_CONSUMER);
     let changes = [Change::CreateTimeline(spec)];

@@ -37,7 +37,7 @@ impl<V: CheckpointView> ShardTable<V> {
                 self.replay.add_shard(self.now, shard);
                 self.replay.set_followed(shard, true);
                 for spec in list_shard_timelines(&catalog, shard, &view) {
-                    self.add_timeline(spec);
+                    self.add_timeline(&spec);
                 }
             }
             Some(previous) => {
@@ -49,10 +49,10 @@ impl<V: CheckpointView> ShardTable<V> {
                     // The lookup costs more than the rest, and few timelines need it.
                     let get_spec = || catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
                     let position = (view.find_position(timeline).cloned())
-                        .unwrap_or_else(|| find_start_position(&view, get_spec()));
+                        .unwrap_or_else(|| find_start_position(&view, &get_spec()));
                     if self.replay.adopt_position(position) {
                         self.replay.clear_pause(timeline);
-                        self.start_stream(get_spec(), None);
+                        self.start_stream(&get_spec(), None);
                     }
                 }
                 self.resume_streams();
@@ -104,7 +104,7 @@ impl<V: CheckpointView> ShardTable<V> {
             self.catalog.get_timeline(timeline),
             self.replay.find_progress(timeline),
         ) {
-            (Some(&spec), Some((shard, _))) => {
+            (Some(spec), Some((shard, _))) => {
                 self.start_stream(&spec, self.slots[&shard].get_claim())
             }
             // Its deletion is not applied yet, and a resumed stream would leave a gap.
@@ -114,7 +114,7 @@ impl<V: CheckpointView> ShardTable<V> {
 
     /// Continues the stream of `timeline` with `claim`, or as a follower, unless it is deleted.
     pub(super) fn change_claim(&mut self, timeline: TimelineId, claim: Option<u64>) {
-        let Some(&spec) = self.catalog.get_timeline(timeline) else {
+        let Some(spec) = self.catalog.get_timeline(timeline) else {
             return;
         };
         let number = claim.unwrap_or(StreamEpoch::FOLLOWER_CLAIM);
@@ -140,7 +140,7 @@ impl<V: CheckpointView> ShardTable<V> {
         let Some((shard, timeline)) = self.replay.poll_discard(self.now) else {
             return;
         };
-        let Some(&spec) = self.catalog.get_timeline(timeline) else {
+        let Some(spec) = self.catalog.get_timeline(timeline) else {
             return self.apply_timeline(timeline);
         };
         if self.slots[&shard].get_claim().is_some() {
@@ -175,11 +175,11 @@ fn find_start_position(view: &impl CheckpointView, spec: &TimelineSpec) -> Repla
 
 /// A scan of 200,000 timelines blocks the event loop for milliseconds, so it happens only if the
 /// checkpoint lacks a timeline.
-fn list_shard_timelines<'a>(
-    catalog: &'a Catalog,
+fn list_shard_timelines(
+    catalog: &Catalog,
     shard: ShardId,
     view: &impl CheckpointView,
-) -> Vec<&'a TimelineSpec> {
+) -> Vec<TimelineSpec> {
     let specs: Vec<_> = view
         .iter_positions()
         .filter_map(|position| catalog.get_timeline(position.timeline))
@@ -187,8 +187,5 @@ fn list_shard_timelines<'a>(
     if specs.len() == catalog.get_shard_timeline_count(shard) {
         return specs;
     }
-    catalog
-        .iter_timelines()
-        .filter(|spec| spec.consumer == ConsumerSpec::Shard(shard))
-        .collect()
+    catalog.iter_shard_timelines(shard).collect()
 }

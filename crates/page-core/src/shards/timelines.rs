@@ -12,7 +12,7 @@ pub(super) const MAX_CHANGES_PER_TICK: usize = 1024;
 impl<V: CheckpointView> ShardTable<V> {
     /// Makes the replay of `timeline` match the catalog now, as a read of it requires.
     pub fn apply_timeline(&mut self, timeline: TimelineId) {
-        match self.catalog.get_timeline(timeline).copied() {
+        match self.catalog.get_timeline(timeline) {
             Some(spec) => self.add_timeline(&spec),
             None if self.replay.delete_timeline(timeline) => {
                 self.commands.push(ShardCommand::StopStream(timeline));

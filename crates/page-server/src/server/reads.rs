@@ -60,7 +60,7 @@ impl Server {
                 "timeline {timeline} is not in the catalog"
             )));
         };
-        match self.shards.find_page(spec, page_number, read.min_lsn) {
+        match self.shards.find_page(&spec, page_number, read.min_lsn) {
             PageLookup::Ready(view, recent) => Ok(Some(PageSnapshot {
                 view: view.clone(),
                 tenant: spec.tenant,

@@ -131,7 +131,7 @@ impl Server {
                 claim,
                 lsn,
                 term,
-            } => self.consumer.add_timeline(&spec, claim, lsn, term),
+            } => self.consumer.add_timeline(spec, claim, lsn, term),
             ShardCommand::ChangeClaim(spec, claim) => self.consumer.change_claim(&spec, claim),
             ShardCommand::StopStream(timeline) => {
                 self.consumer.remove_timeline(timeline);

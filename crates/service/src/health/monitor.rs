@@ -152,7 +152,7 @@ impl HealthMonitor {
         let catalog = self.catalog.get_catalog();
         (timelines.iter().filter_map(|id| catalog.get_timeline(*id)))
             .map(|spec| ReplicaDetail {
-                spec: *spec,
+                spec,
                 consumer_node: catalog.get_consumer_node(spec.consumer),
                 stream_epoch: Default::default(),
                 is_streaming: false,

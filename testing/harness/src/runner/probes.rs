@@ -39,7 +39,7 @@ impl Coordinator {
             let mut states = self
                 .client
                 .get_reader()
-                .get_replica_states(catalog.iter_timelines().copied());
+                .get_replica_states(catalog.iter_timelines());
             let (mut committed_bytes, mut segment_count, mut trimmed_bytes) = (0, 0, 0);
             while let Some((spec, replicas)) = states.next().await {
                 let reports = replicas
@@ -102,7 +102,6 @@ impl Coordinator {
         });
         specs
             .filter(|spec| self.plan.find_timeline(spec.id).is_some())
-            .copied()
             .collect()
     }
 

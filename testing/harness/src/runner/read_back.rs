@@ -187,11 +187,7 @@ impl ReadBack {
 
     async fn query_replicas(&self, index: TimelineIndex) -> (TimelineIndex, Replicas, bool) {
         let timeline = &self.plan.timelines[index as usize];
-        let spec = self
-            .catalog
-            .get_catalog()
-            .get_timeline(timeline.id)
-            .copied();
+        let spec = self.catalog.get_catalog().get_timeline(timeline.id);
         let nodes: Vec<_> = match spec {
             Some(spec) => spec.membership.iter_nodes().collect(),
             None => self

@@ -237,7 +237,7 @@ impl Coordinator {
                     timeline: self.plan.find_timeline(spec.id)?.index,
                     replicas: spec.membership.iter_nodes().collect(),
                     page_server: catalog.get_consumer_node(spec.consumer),
-                    follower: find_servers(&shards, spec).and_then(|servers| servers.follower),
+                    follower: find_servers(&shards, &spec).and_then(|servers| servers.follower),
                 })
             });
             let placements: Vec<_> = placements.collect();

@@ -145,7 +145,7 @@ async fn recovery_does_not_revive_a_timeline_whose_tombstone_was_archived_after_
     let known = read_cached_catalog(cache, CatalogScope::All).await.unwrap();
     for catalog in [&known, &outdated] {
         let recovered = open_store(&backup).recover_catalog(catalog).await.unwrap();
-        assert!(recovered.iter_timelines().eq(&specs[1..]));
+        assert!(recovered.iter_timelines().eq(specs[1..].to_vec()));
     }
 }
 
@@ -195,7 +195,7 @@ async fn disk_that_is_newer_than_an_archived_deletion_keeps_it_in_a_recovery() {
 
     let known = read_cached_catalog(cache, CatalogScope::All).await.unwrap();
     let recovered = open_store(&backup).recover_catalog(&known).await.unwrap();
-    assert!(recovered.iter_timelines().eq(&specs[1..]));
+    assert!(recovered.iter_timelines().eq(specs[1..].to_vec()));
     expect_deleted(
         &open_client(&open_store(&backup), CatalogScope::All).await,
         2,

@@ -50,7 +50,7 @@ impl Simulation {
     /// Recognizes a known limit, for the failure message: uncommitted bytes can be neither uploaded
     /// nor offloaded, so a replica whose disk has no space for them waits for a larger budget.
     fn has_exhausted_reserve(&self) -> bool {
-        let get_uncommitted_bytes = |spec: &TimelineSpec| {
+        let get_uncommitted_bytes = |spec: TimelineSpec| {
             let end_lsns = spec
                 .membership
                 .iter_nodes()
@@ -80,13 +80,13 @@ impl Simulation {
     fn find_unfinished_timeline(&self) -> Option<String> {
         self.world.catalog.iter_timelines().find_map(|spec| {
             let problem = self
-                .find_timeline_problem(spec)
+                .find_timeline_problem(&spec)
                 .map(str::to_owned)
                 .or_else(|| {
                     spec.membership.iter_nodes().find_map(|node| {
                         Some(format!(
                             "{} on node {node}",
-                            self.find_replica_problem(spec, node)?
+                            self.find_replica_problem(&spec, node)?
                         ))
                     })
                 })?;

@@ -72,7 +72,11 @@ impl Simulation {
             .iter_timelines()
             // A writer that a seal has superseded repeats its announcement until its next append.
             .filter(|spec| !self.world.history.seal_attempts.contains(&spec.id))
-            .flat_map(|spec| spec.membership.iter_nodes().map(|node| (spec.id, node)))
+            .flat_map(|spec| {
+                spec.membership
+                    .iter_nodes()
+                    .map(move |node| (spec.id, node))
+            })
             .find(|&(timeline, node)| !self.is_hibernating(node, timeline))
     }
 }

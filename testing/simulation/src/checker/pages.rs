@@ -17,10 +17,10 @@ impl World {
     pub(crate) fn check_reads(&self, shards: &ShardTable<Manifest>) {
         for spec in shards.get_catalog().iter_timelines() {
             if self.settings.page_memory_bytes.is_some() {
-                self.check_pages(shards, spec);
+                self.check_pages(shards, &spec);
             }
             let min_lsn = self.get_committed_lsn(spec.id);
-            if let PageLookup::Ready(view, recent) = shards.find_page(spec, 0, min_lsn) {
+            if let PageLookup::Ready(view, recent) = shards.find_page(&spec, 0, min_lsn) {
                 let base_lsn = view
                     .position
                     .as_ref()

@@ -260,7 +260,7 @@ impl Process for FaultyClientProcess {
             if matches!(self.role, SessionRole::Consumer { .. }) {
                 (environment.world.history.faulty_consumer_timelines).insert(spec.id);
             }
-            self.send_requests(&mut environment.world.rng, spec);
+            self.send_requests(&mut environment.world.rng, &spec);
         }
         self.sessions.execute_commands(environment, &mut self.links);
     }

@@ -124,7 +124,7 @@ impl Process for GatewayProcess {
                     log.follow_catalog(now, &environment.world.catalog);
                 }
                 if let Some(spec) = log.catalog.get_timeline(timeline) {
-                    self.sequencer.add_timeline(spec);
+                    self.sequencer.add_timeline(&spec);
                     self.sequencer
                         .submit_request(now, timeline, request.request.clone(), request);
                 }
@@ -187,7 +187,7 @@ impl Driver for GatewayDriver<'_> {
         self.world.coverage.count_variant("delegation", &delegation);
         self.log
             .writer
-            .open_delegated(self.now, spec, id, delegation, known_term);
+            .open_delegated(self.now, &spec, id, delegation, known_term);
         Ok(())
     }
 

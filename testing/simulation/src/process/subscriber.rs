@@ -74,8 +74,8 @@ impl SubscriberProcess {
 
     /// Returns whether some cursor lacks a committed byte, the seal or the deletion of its timeline.
     pub(crate) fn is_behind(&self, world: &World) -> bool {
-        let timelines = world.catalog.iter_timelines().map(|spec| &spec.id);
-        !timelines.eq(self.timelines.keys())
+        let timelines = world.catalog.iter_timelines().map(|spec| spec.id);
+        !timelines.eq(self.timelines.keys().copied())
             || self.timelines.iter().any(|(&timeline, followed)| {
                 followed.subscriptions.iter().any(|subscription| {
                     subscription.delivered_lsn < world.get_committed_lsn(timeline)
@@ -94,11 +94,11 @@ impl SubscriberProcess {
         self.subscriber.handle_catalog(&self.catalog, &previous);
         for spec in self.catalog.iter_timelines() {
             self.timelines.entry(spec.id).or_insert_with(|| {
-                self.subscriber.add_timeline(spec);
+                self.subscriber.add_timeline(&spec);
                 FollowedTimeline {
                     feed: Feed::new(spec.start_lsn),
                     subscriptions: std::array::from_fn(|index| {
-                        Subscription::new(draw_start_lsn(world, spec, index))
+                        Subscription::new(draw_start_lsn(world, &spec, index))
                     }),
                 }
             });

@@ -67,7 +67,7 @@ impl WriterProcess {
         if let Some(spec) = world.catalog.get_timeline(timeline) {
             self.writer.open_timeline(
                 environment.now,
-                spec,
+                &spec,
                 WriterId(world.rng.random()),
                 Candidacy::Open,
             );
@@ -85,7 +85,7 @@ impl WriterProcess {
         let world = &mut *environment.world;
         if let Some(spec) = world.catalog.get_timeline(timeline) {
             self.writer
-                .seal_timeline(environment.now, spec, WriterId(world.rng.random()));
+                .seal_timeline(environment.now, &spec, WriterId(world.rng.random()));
             self.openings.insert(timeline, Opening::Sealing);
         }
     }

@@ -89,7 +89,7 @@ impl Fleet {
         let mut writers = vec![Writer::new(Default::default()); writer_count];
         for spec in catalog.iter_timelines() {
             let writer = &mut writers[timelines[spec.id.low as usize].writer];
-            writer.open_timeline(Instant::ZERO, spec, WriterId(1), Candidacy::Open);
+            writer.open_timeline(Instant::ZERO, &spec, WriterId(1), Candidacy::Open);
         }
         let nodes = LOG_NODES.map(|id| {
             let mut state = start_node(id, &catalog);

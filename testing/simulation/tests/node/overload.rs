@@ -451,7 +451,7 @@ fn limited_tenant_leaves_buffer_space_to_one_that_opens_its_timeline_later() {
         ..TimelineRequest::new(id)
     }]);
     let spec = catalog.iter_timelines().next().unwrap();
-    writer.open_timeline(fleet.now, spec, WriterId(1), Candidacy::Open);
+    writer.open_timeline(fleet.now, &spec, WriterId(1), Candidacy::Open);
     assert!(writer.get_buffered_bytes() > 88 << 20);
     assert!(writer.has_capacity(id, 1 << 20));
 }

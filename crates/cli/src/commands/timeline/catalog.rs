@@ -93,16 +93,16 @@ pub(crate) struct SetConsumerArguments {
 }
 
 #[derive(Serialize)]
-struct TimelineEntry<'a> {
+struct TimelineEntry {
     #[serde(flatten)]
-    spec: &'a TimelineSpec,
+    spec: TimelineSpec,
     consumer_node: Option<NodeId>,
     #[serde(flatten)]
     link: Option<TimelineLink>,
 }
 
-impl<'a> TimelineEntry<'a> {
-    fn new(spec: &'a TimelineSpec, catalog: &Catalog) -> Self {
+impl TimelineEntry {
+    fn new(spec: TimelineSpec, catalog: &Catalog) -> Self {
         Self {
             spec,
             consumer_node: catalog.get_consumer_node(spec.consumer),
@@ -162,7 +162,7 @@ pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Resu
     let catalog = client.get_catalog();
     let entries: Vec<_> = specs
         .iter()
-        .map(|spec| TimelineEntry::new(spec, &catalog))
+        .map(|spec| TimelineEntry::new(*spec, &catalog))
         .collect();
     arguments.output.print_value(&entries, |_| {
         specs

@@ -110,7 +110,7 @@ async fn repair_empty_timelines(arguments: &Arguments) -> anyhow::Result<()> {
     let repairer = &Repairer::open(client, &arguments.client.store).await?;
     let repairs = stream::iter(catalog.iter_timelines()).map(async |spec| {
         let result = repairer
-            .repair_empty_timeline(spec, arguments.accept_loss)
+            .repair_empty_timeline(&spec, arguments.accept_loss)
             .await;
         (!matches!(result, Ok(false))).then(|| BulkEntry {
             timeline: spec.id,

@@ -203,7 +203,7 @@ async fn concurrent_changes_share_commits_and_apply_once_although_replies_are_lo
         committer.kill_process().unwrap();
     });
     let latest = catalog.look_up_all_timelines().await.unwrap();
-    assert!(latest.iter_timelines().eq(&specs));
+    assert!(latest.iter_timelines().eq(specs.iter().copied()));
     assert!(latest.get_version().0 - base_version < 100);
 
     fixture.store.clear_faults();
@@ -502,6 +502,11 @@ async fn large_listing_arrives_in_small_messages_and_each_client_then_follows_ch
     expected.sort_by_key(|spec| spec.id);
     for client in &clients {
         let catalog = client.get_catalog_client().refresh_catalog().await;
-        assert!(catalog.unwrap().iter_timelines().eq(&expected));
+        assert!(
+            catalog
+                .unwrap()
+                .iter_timelines()
+                .eq(expected.iter().copied())
+        );
     }
 }
