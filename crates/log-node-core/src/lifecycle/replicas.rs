@@ -47,6 +47,8 @@ impl Replica {
             may_have_writer_claim: false,
             withheld_range: None,
             hibernation_generation: None,
+            archived_lsn: Lsn::default(),
+            partial_range: None,
         };
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
@@ -157,6 +159,8 @@ impl Replica {
             may_have_writer_claim: false,
             withheld_range: self.get_withheld_range(),
             hibernation_generation: None,
+            archived_lsn: Lsn::default(),
+            partial_range: None,
         }
     }
 

@@ -140,6 +140,8 @@ impl From<LegacyReplica> for ReplicaMetadata {
             extents: legacy.extents,
             state_transfer: legacy.state_transfer,
             hibernation_generation: None,
+            archived_lsn: Lsn::default(),
+            partial_range: None,
             withheld_range: legacy.withheld_range,
         }
     }

@@ -119,6 +119,10 @@ pub(crate) struct ReplicaMetadata {
     pub(crate) withheld_range: Option<Range<Lsn>>,
     /// The node's disk generation when the replica began to hibernate, or `None` while it is awake.
     pub(crate) hibernation_generation: Option<Generation>,
+    /// The replica has found the bytes of its incomplete segment below this LSN in the store.
+    pub(crate) archived_lsn: Lsn,
+    /// The bytes between `extents` and the disk's log, which are in partial segments.
+    pub(crate) partial_range: Option<Range<Lsn>>,
 }
 
 define_message!(
@@ -135,6 +139,8 @@ define_message!(
         state_transfer = 10,
         withheld_range = 11,
         hibernation_generation = 12,
+        archived_lsn = 13,
+        partial_range = 14,
     }
     unstored { format_level, may_have_writer_claim }
 );

@@ -56,6 +56,12 @@ fn build_replica_metadata(format_level: FormatLevel) -> ReplicaMetadata {
         }),
         withheld_range: Some(Lsn(31)..Lsn(32)),
         hibernation_generation: (format_level >= FormatLevel::TAGGED).then_some(Generation(33)),
+        archived_lsn: Lsn(if format_level >= FormatLevel::TAGGED {
+            34
+        } else {
+            0
+        }),
+        partial_range: (format_level >= FormatLevel::TAGGED).then_some(Lsn(35)..Lsn(36)),
     }
 }
 
@@ -115,6 +121,7 @@ fn each_level_has_fixed_bytes() {
                 74, 18, 10, 6, 8, 21, 16, 22, 24, 23, 16, 24, 24, 25, 34, 4, 8, 26, 16, 27,
             ],
             &[82, 6, 8, 28, 16, 29, 24, 30, 90, 4, 8, 31, 16, 32, 96, 33],
+            &[104, 34, 114, 4, 8, 35, 16, 36],
         ],
     );
     check_bytes(
