@@ -8,8 +8,9 @@ use walbroker_core::{
 };
 
 use super::{
-    AdmissionChange, Batch, Catalog, CatalogError, CatalogScope, ConsumerSpec, FollowerChange,
-    HoldChange, NodeRegistration, NodeSpec, NodeState, ShardSpec, TimelineLink, TimelineSpec,
+    AdmissionChange, Batch, Catalog, CatalogError, CatalogScope, ConsumerSpec, Expiry,
+    FollowerChange, HoldChange, NodeRegistration, NodeSpec, NodeState, RetentionPolicy,
+    RetentionScope, ShardSpec, TimelineLink, TimelineSpec,
 };
 
 /// The mean number of shards per page server: enough to spread a failed server's timelines over
@@ -57,7 +58,7 @@ pub enum Change {
         link: TimelineLink,
     },
     /// Replaces an external consumer, or none, with the external consumer `node` or none. Trimmed log
-    /// stays readable, so the new one may start at any LSN.
+    /// stays readable, so the new one may start at any LSN that has not expired.
     SetConsumer {
         timeline: TimelineId,
         node: Option<NodeId>,
@@ -66,6 +67,13 @@ pub enum Change {
     ChangeHold {
         timeline: TimelineId,
         change: HoldChange,
+    },
+    /// Raises a timeline's `archive_start_lsn` as far as the catalog permits.
+    ExpireLog(Expiry),
+    /// Sets the policy of `scope`, or removes it.
+    SetRetentionPolicy {
+        scope: RetentionScope,
+        policy: Option<RetentionPolicy>,
     },
     /// Makes the timeline's quorums joint.
     BeginMove {
@@ -173,6 +181,13 @@ impl Catalog {
             Change::LinkTimeline { timeline, link } => self.link_timeline(timeline, link),
             Change::SetConsumer { timeline, node } => self.set_consumer(timeline, node),
             Change::ChangeHold { timeline, change } => self.change_hold(timeline, change),
+            Change::ExpireLog(expiry) => {
+                self.expire_log(expiry);
+                Ok(())
+            }
+            Change::SetRetentionPolicy { scope, policy } => {
+                self.set_retention_policy(scope, policy)
+            }
             Change::DeleteTimeline(timeline) => {
                 self.require_no_successor(timeline)?;
                 self.apply_change(Change::DeletePredecessor(timeline))

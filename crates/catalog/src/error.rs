@@ -63,10 +63,14 @@ pub enum CatalogError {
     UnknownHold { timeline: TimelineId, name: String },
     #[error("hold {name:?} already exists at the higher LSN {lsn}, and cannot move back")]
     HoldExists { name: String, lsn: Lsn },
-    #[error("the hold's LSN {lsn} is below the start of the log, {start_lsn}")]
+    #[error("the hold's LSN {lsn} is below the first readable LSN, {start_lsn}")]
     HoldBeforeStart { lsn: Lsn, start_lsn: Lsn },
     #[error("timeline {0} already has {MAX_HOLD_COUNT} holds, which is the limit")]
     TooManyHolds(TimelineId),
+    #[error("the hold's LSN {lsn} is above the end of the committed log, {commit_lsn}")]
+    HoldAfterEnd { lsn: Lsn, commit_lsn: Lsn },
+    #[error("invalid max_age: expected at least one second")]
+    ZeroMaxAge,
     #[error(
         "timeline {timeline} is the predecessor of timeline {successor}, and base backups from before that promotion need it; once they have expired, delete it with --discard-predecessor"
     )]

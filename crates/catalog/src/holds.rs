@@ -121,7 +121,7 @@ impl Catalog {
         change: HoldChange,
     ) -> Result<(), CatalogError> {
         change.check_name()?;
-        let start_lsn = self.require_timeline(timeline)?.start_lsn;
+        let start_lsn = self.get_archive_start_lsn(&self.require_timeline(timeline)?);
         let mut set = self
             .tables
             .holds
@@ -165,16 +165,18 @@ impl Catalog {
         Ok(())
     }
 
-    /// Keeps each hold of a live timeline that any of `histories` has, at its lowest LSN. No history
-    /// shows whether another has released a hold or has never seen it.
+    /// Keeps each hold of a live timeline that any of `histories` has, at its lowest LSN that has
+    /// not expired. No history shows whether another has released a hold or has never seen it.
     pub(super) fn merge_holds(&mut self, histories: [&Self; 2]) {
         self.tables.holds.clear();
         for (&timeline, set) in histories.iter().flat_map(|history| &history.tables.holds) {
-            if self.get_timeline(timeline).is_some() {
+            if let Some(spec) = self.get_timeline(timeline) {
+                let start_lsn = self.get_archive_start_lsn(&spec);
                 let merged = self.tables.holds.entry(timeline).or_default();
                 for (name, &hold) in &set.holds {
                     let state = merged.holds.entry(name.clone()).or_insert(hold);
-                    (state.id, state.lsn) = (state.id.max(hold.id), state.lsn.min(hold.lsn));
+                    state.id = state.id.max(hold.id);
+                    state.lsn = state.lsn.min(hold.lsn).max(start_lsn);
                 }
             }
         }

@@ -99,6 +99,7 @@ impl Catalog {
                 next.tables.links.entry(timeline).or_insert(link);
             }
         }
+        next.merge_retention(self, known);
         next.merge_holds([self, known]);
         next.resume_incomplete_removals();
         next.compute_batch(self)

@@ -5,9 +5,11 @@
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId, TimelineId, define_message};
+use walbroker_core::{
+    CatalogVersion, Generation, Lsn, NodeId, ShardId, TenantId, TimelineId, define_message,
+};
 
-use super::{Admission, Catalog, HoldSet, TimelineLink};
+use super::{Admission, Catalog, HoldSet, RetentionPolicy, TimelineLink};
 
 /// The new value of each changed key, or `None` for a removed key.
 pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
@@ -56,6 +58,11 @@ define_tables! {
     /// Likewise for a shard's owner.
     shard_versions: ShardId => CatalogVersion = 7,
     holds: TimelineId => HoldSet = 8,
+    /// The first LSN that has not expired, if any has.
+    archive_starts: TimelineId => Lsn = 9,
+    cluster_policy: () => RetentionPolicy = 10,
+    tenant_policies: TenantId => RetentionPolicy = 11,
+    timeline_policies: TimelineId => RetentionPolicy = 12,
 }
 
 impl Catalog {
@@ -89,10 +96,17 @@ impl Tables {
         self.links.remove(&timeline);
         self.consumer_versions.remove(&timeline);
         self.holds.remove(&timeline);
+        self.archive_starts.remove(&timeline);
+        self.timeline_policies.remove(&timeline);
     }
 
-    /// Copies the maps that any tenant may see.
-    pub(super) fn copy_fleet(&mut self, source: &Self) {
+    /// Copies what `tenant` may see of the maps that are not by timeline. `None` sees all tenants.
+    pub(super) fn copy_fleet(&mut self, source: &Self, tenant: Option<TenantId>) {
+        let mut tenant_policies = source.tenant_policies.clone();
+        if let Some(tenant) = tenant {
+            tenant_policies.clear();
+            copy_entry(&mut tenant_policies, &source.tenant_policies, tenant);
+        }
         *self = Self {
             links: std::mem::take(&mut self.links),
             // A view shows them as tombstones.
@@ -101,6 +115,10 @@ impl Tables {
             lost_disks: source.lost_disks.clone(),
             consumer_versions: std::mem::take(&mut self.consumer_versions),
             holds: std::mem::take(&mut self.holds),
+            archive_starts: std::mem::take(&mut self.archive_starts),
+            cluster_policy: source.cluster_policy.clone(),
+            tenant_policies,
+            timeline_policies: std::mem::take(&mut self.timeline_policies),
             node_versions: OrdMap::new(),
             shard_versions: OrdMap::new(),
         };
@@ -112,6 +130,9 @@ impl Tables {
         let consumer_versions = &source.consumer_versions;
         copy_entry(&mut self.consumer_versions, consumer_versions, timeline);
         copy_entry(&mut self.holds, &source.holds, timeline);
+        copy_entry(&mut self.archive_starts, &source.archive_starts, timeline);
+        let timeline_policies = &source.timeline_policies;
+        copy_entry(&mut self.timeline_policies, timeline_policies, timeline);
     }
 
     /// Returns the timelines whose entries differ from `previous`.
@@ -120,17 +141,23 @@ impl Tables {
             list_changed_keys(&previous.links, &self.links),
             list_changed_keys(&previous.consumer_versions, &self.consumer_versions),
             list_changed_keys(&previous.holds, &self.holds),
+            list_changed_keys(&previous.archive_starts, &self.archive_starts),
+            list_changed_keys(&previous.timeline_policies, &self.timeline_policies),
         ]
         .concat()
     }
 }
 
 impl TableChanges {
-    /// Returns whether a plan for the fleet may rest on a changed entry. None rests on a hold.
+    /// Returns whether a plan for the fleet may rest on a changed entry. None rests on a hold or
+    /// on retention.
     pub(super) fn has_fleet_change(&self) -> bool {
-        let holds = Vec::new();
         Self {
-            holds,
+            holds: Vec::new(),
+            archive_starts: Vec::new(),
+            cluster_policy: Vec::new(),
+            tenant_policies: Vec::new(),
+            timeline_policies: Vec::new(),
             ..self.clone()
         } != Self::default()
     }

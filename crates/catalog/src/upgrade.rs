@@ -28,7 +28,9 @@ impl Change {
             | Self::FinishMove { .. }
             | Self::AbortMove { .. }
             | Self::RaiseFormatLevel { .. } => FormatLevel::POSITIONAL,
-            Self::ChangeHold { .. } => FormatLevel::TAGGED,
+            Self::ChangeHold { .. } | Self::ExpireLog(_) | Self::SetRetentionPolicy { .. } => {
+                FormatLevel::TAGGED
+            }
         }
     }
 }

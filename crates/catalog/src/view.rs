@@ -108,7 +108,7 @@ impl CatalogView {
         (visible.nodes, visible.shards) = (source.nodes.clone(), source.shards.clone());
         visible.format_level = source.format_level;
         visible.followers = source.followers.clone();
-        visible.tables.copy_fleet(&source.tables);
+        visible.tables.copy_fleet(&source.tables, self.tenant);
         let mut changed = source.tables.list_changed_timelines(&previous.tables);
         match &self.selection {
             Some(selection) if selection.len() <= estimate_changes(source, &previous) => {

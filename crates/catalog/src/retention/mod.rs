@@ -1,0 +1,289 @@
+//! Retention: which log has expired, and the policies that expire it by age.
+//!
+//! A timeline's `archive_start_lsn` is the only fact that permits the deletion of a live timeline's
+//! segments. It is a segment boundary, and falls only in [`Catalog::plan_recovery`].
+//!
+//! An [`Expiry`] rests on two kinds of limits. Those in the log's progress only rise, so its author
+//! applies them. Those in the catalog can fall at any time, so the commit applies them again. An
+//! expiry therefore needs no conflict with any other change, and a late copy of it is harmless.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use walbroker_core::progress::Progress;
+use walbroker_core::{Lsn, TenantId, TimelineId, define_message};
+
+use super::tables::compute_map_changes;
+use super::{Catalog, CatalogError, ConsumerSpec, TimelineSpec};
+
+/// How long a timeline's log stays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RetentionPolicy {
+    /// `None` keeps everything.
+    pub max_age_seconds: Option<u64>,
+}
+
+define_message!(RetentionPolicy { max_age_seconds = 1 });
+
+impl RetentionPolicy {
+    /// Returns the age from which a segment expires.
+    pub fn get_max_age(self) -> Option<Duration> {
+        self.max_age_seconds.map(Duration::from_secs)
+    }
+}
+
+/// The timelines to which a policy applies. The narrowest scope with a policy decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RetentionScope {
+    Cluster,
+    Tenant(TenantId),
+    Timeline(TimelineId),
+}
+
+impl RetentionScope {
+    /// Returns whether `spec` lies in the scope.
+    pub fn contains(self, spec: &TimelineSpec) -> bool {
+        match self {
+            Self::Cluster => true,
+            Self::Tenant(tenant) => spec.tenant == tenant,
+            Self::Timeline(timeline) => spec.id == timeline,
+        }
+    }
+}
+
+impl fmt::Display for RetentionScope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Cluster => write!(formatter, "the cluster"),
+            Self::Tenant(tenant) => write!(formatter, "tenant {tenant}"),
+            Self::Timeline(timeline) => write!(formatter, "timeline {timeline}"),
+        }
+    }
+}
+
+/// A request to raise `archive_start_lsn`, from [`Catalog::plan_expiry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expiry {
+    pub timeline: TimelineId,
+    /// Within the limits of the log's progress.
+    pub lsn: Lsn,
+    /// The consumer whose durable LSN has limited `lsn`. With another, the expiry has no effect.
+    pub consumer: ConsumerSpec,
+    /// The age that the log below `lsn` has, if that is the reason. Under a policy that keeps it
+    /// longer, the expiry has no effect.
+    pub age_seconds: Option<u64>,
+}
+
+/// What keeps a part of the log from expiring.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExpiryLimit {
+    /// The last stored segment stays, with everything after it.
+    LastSegment,
+    /// The consumer's durable LSN.
+    Consumer,
+    /// A hold of the timeline, or of a PostgreSQL timeline that it continues.
+    Hold { timeline: TimelineId, name: String },
+}
+
+impl fmt::Display for ExpiryLimit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::LastSegment => write!(formatter, "the last stored segment always stays"),
+            Self::Consumer => write!(formatter, "its consumer has not made more durable"),
+            Self::Hold { timeline, name } => {
+                write!(
+                    formatter,
+                    "hold {name} of timeline {timeline} keeps the rest"
+                )
+            }
+        }
+    }
+}
+
+impl Catalog {
+    /// Returns the first LSN of `spec` that has not expired.
+    pub fn get_archive_start_lsn(&self, spec: &TimelineSpec) -> Lsn {
+        let lsn = self.tables.archive_starts.get(&spec.id);
+        lsn.copied().unwrap_or(spec.start_lsn)
+    }
+
+    /// Returns the live timelines whose `archive_start_lsn` differs from `previous`.
+    pub fn list_expiries(&self, previous: &Self) -> Vec<TimelineId> {
+        compute_map_changes(&previous.tables.archive_starts, &self.tables.archive_starts)
+            .into_iter()
+            .filter_map(|(timeline, lsn)| lsn.map(|_| timeline))
+            .collect()
+    }
+
+    /// Returns the policy that is set for exactly `scope`.
+    pub fn get_retention_policy(&self, scope: RetentionScope) -> Option<RetentionPolicy> {
+        let tables = &self.tables;
+        match scope {
+            RetentionScope::Cluster => tables.cluster_policy.get(&()),
+            RetentionScope::Tenant(tenant) => tables.tenant_policies.get(&tenant),
+            RetentionScope::Timeline(timeline) => tables.timeline_policies.get(&timeline),
+        }
+        .copied()
+    }
+
+    /// Returns the policy that decides for `scope`, and where it is set. A timeline that the catalog
+    /// lacks has no tenant.
+    pub fn find_effective_policy(
+        &self,
+        scope: RetentionScope,
+    ) -> Option<(RetentionScope, RetentionPolicy)> {
+        let get_parent = |scope: &RetentionScope| match *scope {
+            RetentionScope::Cluster => None,
+            RetentionScope::Tenant(_) => Some(RetentionScope::Cluster),
+            RetentionScope::Timeline(timeline) => {
+                Some(RetentionScope::Tenant(self.get_timeline(timeline)?.tenant))
+            }
+        };
+        std::iter::successors(Some(scope), get_parent)
+            .find_map(|scope| Some((scope, self.get_retention_policy(scope)?)))
+    }
+
+    /// Returns the age from which the segments of `timeline` expire.
+    pub fn find_max_age(&self, timeline: TimelineId) -> Option<Duration> {
+        let (_, policy) = self.find_effective_policy(RetentionScope::Timeline(timeline))?;
+        policy.get_max_age()
+    }
+
+    /// Returns the scopes whose policy differs from `previous`.
+    pub fn list_policy_changes(&self, previous: &Self) -> Vec<RetentionScope> {
+        let (old, new) = (&previous.tables, &self.tables);
+        let cluster = compute_map_changes(&old.cluster_policy, &new.cluster_policy);
+        let tenants = compute_map_changes(&old.tenant_policies, &new.tenant_policies);
+        let timelines = compute_map_changes(&old.timeline_policies, &new.timeline_policies);
+        let to_tenant = |&(tenant, _): &_| RetentionScope::Tenant(tenant);
+        let to_timeline = |&(timeline, _): &_| RetentionScope::Timeline(timeline);
+        let cluster = cluster.iter().map(|_| RetentionScope::Cluster);
+        cluster
+            .chain(tenants.iter().map(to_tenant))
+            .chain(timelines.iter().map(to_timeline))
+            .collect()
+    }
+
+    /// Returns the expiry of the whole segments below `before_lsn`, and what has lowered it.
+    /// `progress` is that of any replica, however old, or the maximum of several.
+    pub fn plan_expiry(
+        &self,
+        spec: &TimelineSpec,
+        progress: &Progress,
+        before_lsn: Lsn,
+    ) -> (Expiry, Option<ExpiryLimit>) {
+        // The last segment shows a repair where the log ends, even if every disk is lost.
+        let last_segment_lsn = Lsn(progress.uploaded_lsn.0.saturating_sub(1));
+        let released_lsn = spec.get_released_lsn(progress.page_durable_lsn, progress.uploaded_lsn);
+        let limits = [
+            (last_segment_lsn, ExpiryLimit::LastSegment),
+            (released_lsn, ExpiryLimit::Consumer),
+        ];
+        let start_lsn = self.get_archive_start_lsn(spec);
+        let to_boundary = |lsn| spec.segment_size.round_down(lsn).max(start_lsn);
+        let (mut lsn, mut cause) = (to_boundary(before_lsn), None);
+        for (limit_lsn, limit) in self.find_catalog_limit(spec).into_iter().chain(limits) {
+            if to_boundary(limit_lsn) < lsn {
+                (lsn, cause) = (to_boundary(limit_lsn), Some(limit));
+            }
+        }
+        let expiry = Expiry {
+            timeline: spec.id,
+            lsn,
+            consumer: spec.consumer,
+            age_seconds: None,
+        };
+        (expiry, cause)
+    }
+
+    /// Returns the lowest LSN that an entry of the catalog needs. Every kind of entry that pins log
+    /// belongs here, and must refuse to pin an LSN below [`Self::get_archive_start_lsn`].
+    fn find_catalog_limit(&self, spec: &TimelineSpec) -> Option<(Lsn, ExpiryLimit)> {
+        // The recovery of a base backup reads all later timelines of its lineage.
+        let get_predecessor = |&timeline: &TimelineId| Some(self.get_link(timeline)?.predecessor);
+        std::iter::successors(Some(spec.id), get_predecessor)
+            .flat_map(|timeline| {
+                self.list_holds(timeline).into_iter().map(move |hold| {
+                    let lsn = if timeline == spec.id {
+                        hold.lsn
+                    } else {
+                        spec.start_lsn
+                    };
+                    let name = hold.name;
+                    (lsn, ExpiryLimit::Hold { timeline, name })
+                })
+            })
+            .min_by_key(|(lsn, _)| *lsn)
+    }
+
+    /// Applies as much of `expiry` as the catalog now permits. It never fails, so the expiries of
+    /// many timelines can share a proposal.
+    pub(super) fn expire_log(&mut self, expiry: Expiry) {
+        let Some(spec) = self.get_timeline(expiry.timeline) else {
+            return;
+        };
+        let is_old_enough = |age_seconds| {
+            self.find_max_age(spec.id)
+                .is_some_and(|max_age| Duration::from_secs(age_seconds) >= max_age)
+        };
+        if spec.consumer != expiry.consumer || !expiry.age_seconds.is_none_or(is_old_enough) {
+            return;
+        }
+        let limit = self.find_catalog_limit(&spec);
+        let lsn = limit.map_or(expiry.lsn, |(lsn, _)| lsn.min(expiry.lsn));
+        let lsn = spec.segment_size.round_down(lsn);
+        if lsn > self.get_archive_start_lsn(&spec) {
+            self.tables.archive_starts.insert(expiry.timeline, lsn);
+        }
+    }
+
+    pub(super) fn set_retention_policy(
+        &mut self,
+        scope: RetentionScope,
+        policy: Option<RetentionPolicy>,
+    ) -> Result<(), CatalogError> {
+        if policy.is_some_and(|policy| policy.max_age_seconds == Some(0)) {
+            return Err(CatalogError::ZeroMaxAge);
+        }
+        if let RetentionScope::Timeline(timeline) = scope {
+            self.require_timeline(timeline)?;
+        }
+        let tables = &mut self.tables;
+        match scope {
+            RetentionScope::Cluster => {
+                tables.cluster_policy = tables.cluster_policy.alter(|_| policy, ());
+            }
+            RetentionScope::Tenant(tenant) => {
+                tables.tenant_policies = tables.tenant_policies.alter(|_| policy, tenant);
+            }
+            RetentionScope::Timeline(timeline) => {
+                tables.timeline_policies = tables.timeline_policies.alter(|_| policy, timeline);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the higher `archive_start_lsn` of both histories, except for a shard's timeline: its
+    /// checkpoint has returned to that of `restored`, and needs the log from there on.
+    pub(super) fn merge_retention(&mut self, restored: &Self, known: &Self) {
+        self.tables.archive_starts.clear();
+        for (history, is_restored) in [(restored, true), (known, false)] {
+            for (&timeline, &lsn) in &history.tables.archive_starts {
+                if let Some(spec) = self.get_timeline(timeline)
+                    && (is_restored || !matches!(spec.consumer, ConsumerSpec::Shard(_)))
+                    && lsn > self.get_archive_start_lsn(&spec)
+                {
+                    self.tables.archive_starts.insert(timeline, lsn);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
