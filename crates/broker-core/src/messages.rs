@@ -43,6 +43,8 @@ pub struct ClientMessage {
     pub registrations: Vec<Registration>,
     pub rows: Rows,
     pub load: Option<NodeLoad>,
+    /// Whether the client has changes that did not fit the batch.
+    pub has_backlog: bool,
 }
 
 impl ClientMessage {
@@ -62,6 +64,8 @@ pub struct BrokerMessage {
     pub loads: Vec<(NodeId, NodeLoad)>,
     /// Names the quota that refused a registration. The session's other timelines still work.
     pub refusal: Option<String>,
+    /// Timelines that have a new subscriber. A node publishes on those that it holds idle.
+    pub queries: Vec<TimelineId>,
 }
 
 impl BrokerMessage {

@@ -83,5 +83,6 @@ export interface Timeline {
 export interface Rankings extends Record<Metric, { total_bytes: Uint64; timelines: Timeline[] }> {
   timeline_count: number;
   incomplete_count: number;
+  has_all_log_nodes: boolean;
   health: Record<string, Diagnosis>;
 }

@@ -10,6 +10,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 use walbroker_health::FleetHealth;
@@ -145,17 +146,23 @@ async fn get_rankings(
             cluster: cluster.to_string(),
             limit: RANKING_LIMIT,
         };
-        let view = service.broker.list_worst_timelines(&request).await?;
+        let view = service.list_worst_timelines(&request).await?;
         let fleet = service.get_recent_health(cluster).await;
         let rankings = [&view.retained, &view.upload_lag, &view.delivery_lag];
-        let mut health = BTreeMap::new();
-        for entry in (rankings.into_iter().flatten()).flat_map(|ranking| &ranking.timelines) {
+        let entries = rankings
+            .into_iter()
+            .flatten()
+            .flat_map(|ranking| &ranking.timelines);
+        // Some replicas of a ranked timeline may hibernate already.
+        let views = try_join_all(entries.map(async |entry| {
             let timeline = parse_id(&entry.timeline, "timeline")?;
-            let view = (service.broker)
-                .access_router(|router, now| router.get_timeline(now, cluster, timeline, None));
+            service.broker.query_timeline(cluster, timeline, None).await
+        }));
+        let mut health = BTreeMap::new();
+        for view in views.await? {
             // Only a replica can tell which node's report is missing.
             let result = service.diagnose_timeline(cluster, &fleet, &view, view.is_incomplete());
-            health.insert(timeline, result.diagnosis);
+            health.insert(view.timeline, result.diagnosis);
         }
         Ok(WithHealth { view, health })
     };
@@ -170,8 +177,10 @@ async fn get_timeline(
         let cluster = service.resolve_cluster(&parameters.cluster)?;
         let timeline = parse_id(&parameters.timeline, "timeline")?;
         let fleet = service.get_recent_health(cluster).await;
-        let view = (service.broker)
-            .access_router(|router, now| router.get_timeline(now, cluster, timeline, None));
+        let view = service
+            .broker
+            .query_timeline(cluster, timeline, None)
+            .await?;
         if view.reports.is_empty() {
             return Err(Status::not_found(format!(
                 "the broker has no report on timeline {timeline}: it does not exist, or all its nodes are down"

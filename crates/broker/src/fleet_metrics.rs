@@ -56,7 +56,7 @@ impl FleetMetrics {
             nodes: add_metric(registry, "nodes", "Nodes by health state"),
             disconnected_nodes: add_metric(registry, "disconnected_nodes", "Nodes without a live session with this broker"),
             timelines_without_quorum: add_metric(registry, "timelines_without_quorum", "Timelines that cannot commit"),
-            lag_bytes: add_metric(registry, "lag_bytes", "Log bytes that await delivery, upload or trimming, over all reported timelines"),
+            lag_bytes: add_metric(registry, "lag_bytes", "Log bytes that await delivery, upload or trimming, over all active timelines"),
             max_lag_bytes: add_metric(registry, "max_lag_bytes", "The same for the worst timeline"),
         };
         metrics.state.set(HealthState::Unknown as i64);
@@ -122,7 +122,8 @@ impl FleetMetrics {
         let mut is_known = false;
         for cluster in clusters {
             let request = ListWorstTimelinesRequest { cluster, limit: 1 };
-            let scan = service.broker.list_worst_timelines(&request).await?;
+            let scan = service.list_worst_timelines(&request).await?;
+            is_known |= scan.has_all_log_nodes;
             let rankings = [scan.delivery_lag, scan.upload_lag, scan.retained];
             for (index, ranking) in rankings.into_iter().flatten().enumerate() {
                 let (_, total, maximum) = &mut values[index];

@@ -12,7 +12,10 @@ use walbroker_health::{
     Cause, Finding, FleetHealth, FleetObservation, HealthBoard, NodeReport, Roster, TimelineHealth,
     TimelineObservation, diagnose_certificate, diagnose_fleet, diagnose_timeline,
 };
-use walbroker_proto::v1::{GetFleetHealthRequest, HealthDocument, fleet_health_server};
+use walbroker_proto::v1::{
+    GetFleetHealthRequest, HealthDocument, ListWorstTimelinesRequest, ListWorstTimelinesResponse,
+    fleet_health_server,
+};
 use walbroker_proto::{Identity, Transport};
 
 use crate::Broker;
@@ -82,8 +85,24 @@ impl HealthService {
         cache.as_ref().expect("it was just filled").2.clone()
     }
 
+    /// Ranks the active timelines of the request's cluster.
+    pub(crate) async fn list_worst_timelines(
+        &self,
+        request: &ListWorstTimelinesRequest,
+    ) -> Result<ListWorstTimelinesResponse, Status> {
+        let cluster = self
+            .broker
+            .resolve_cluster(&request.cluster)?
+            .unwrap_or_default();
+        let has_all_log_nodes =
+            !self.broker.is_rebuilding() && self.diagnose_nodes(cluster, None).has_all_log_nodes();
+        self.broker
+            .list_worst_timelines(request, has_all_log_nodes)
+            .await
+    }
+
     /// Uses `roster` unless the nodes have sent a newer one.
-    async fn diagnose_cluster(&self, cluster: ClusterId, roster: Option<Roster>) -> FleetHealth {
+    fn diagnose_nodes(&self, cluster: ClusterId, roster: Option<Roster>) -> FleetHealth {
         let (sessions, now) =
             (self.broker).access_router(|router, now| (router.list_nodes(now, cluster), now));
         let mut health = self.access_board(cluster, |board| {
@@ -100,7 +119,12 @@ impl HealthService {
         let create_finding =
             |(node, error)| Finding::new(Cause::BrokerRefused, error).with_node(node);
         health.add_node_findings(refusals.into_iter().map(create_finding).collect());
-        if let Some(census) = health.start_census() {
+        health
+    }
+
+    async fn diagnose_cluster(&self, cluster: ClusterId, roster: Option<Roster>) -> FleetHealth {
+        let mut health = self.diagnose_nodes(cluster, roster);
+        if let Some(census) = self.access_board(cluster, |board| health.start_census(board)) {
             let mut scan = LagScan::new(cluster, 0);
             scan.census = Some(census);
             let _permit = self.broker.scan_permits.acquire().await;

@@ -5,8 +5,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use tonic::Status;
-use walbroker_broker_core::{LagMetric, LagRanking, LagScan};
-use walbroker_core::{ClusterId, Instant, TenantId};
+use walbroker_broker_core::{
+    ClientState, LagMetric, LagRanking, LagScan, Participant, TimelineView,
+};
+use walbroker_core::{ClusterId, Instant, TenantId, TimelineId};
 use walbroker_proto::v1::list_worst_timelines_response::Ranking;
 use walbroker_proto::v1::{
     BrokerCounters, GetFleetRequest, GetFleetResponse, GetTimelineRequest,
@@ -23,6 +25,11 @@ pub(crate) const MAX_CONCURRENT_SCANS: usize = 8;
 const SCAN_STEP_SIZE: usize = 4096;
 /// Leaves the router's lock to routing for most of a scan's duration.
 const SCAN_PAUSE: Duration = Duration::from_millis(1);
+/// How long a call waits for the first report on an idle timeline. A node answers in about 100 ms.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it waits for the other reports, whose nodes may be down.
+const PARTIAL_QUERY_TIMEOUT: Duration = Duration::from_millis(300);
+const QUERY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const DEFAULT_RANKING_LIMIT: u32 = 10;
 const MAX_RANKING_LIMIT: u32 = 1000;
 
@@ -38,6 +45,8 @@ impl Broker {
                 cluster: cluster.map_or_else(String::new, |cluster| cluster.to_string()),
                 nodes: nodes.into_iter().flatten().map(Into::into).collect(),
                 timeline_count: cluster.map_or(0, |cluster| router.count_timelines(cluster) as u64),
+                republished_count: cluster
+                    .map_or(0, |cluster| router.count_republished_nodes(cluster) as u32),
                 uptime_ms: (now - Instant::ZERO).as_millis() as u64,
                 is_rebuilding: self.is_rebuilding(),
                 counters: Some(BrokerCounters {
@@ -57,15 +66,14 @@ impl Broker {
 
     /// Returns one timeline's reports. With `tenant`, a timeline of another tenant is
     /// indistinguishable from an unknown one.
-    pub fn get_timeline(
+    pub async fn get_timeline(
         &self,
         request: &GetTimelineRequest,
         tenant: Option<TenantId>,
     ) -> Result<TimelineProgress, Status> {
         let timeline = parse_id(&request.timeline, "timeline")?;
         let cluster = self.resolve_cluster(&request.cluster)?.unwrap_or_default();
-        let view =
-            self.access_router(|router, now| router.get_timeline(now, cluster, timeline, tenant));
+        let view = self.query_timeline(cluster, timeline, tenant).await?;
         if view.reports.is_empty() {
             return Err(Status::not_found(format!(
                 "the broker has no report on timeline {timeline}"
@@ -74,10 +82,59 @@ impl Broker {
         Ok(view.into())
     }
 
-    /// Scans every timeline in short steps, between which routing continues.
-    pub async fn list_worst_timelines(
+    /// Returns the reports on `timeline`. It subscribes for a moment if some are missing, which makes
+    /// the nodes publish on an idle timeline.
+    pub(crate) async fn query_timeline(
+        &self,
+        cluster: ClusterId,
+        timeline: TimelineId,
+        tenant: Option<TenantId>,
+    ) -> Result<TimelineView, Status> {
+        let read_view = || {
+            self.access_router(|router, now| router.get_timeline(now, cluster, timeline, tenant))
+        };
+        let mut view = read_view();
+        if !view.is_incomplete() {
+            return Ok(view);
+        }
+        let session = match self.open_session(
+            Participant {
+                cluster,
+                reporter: None,
+            },
+            tenant,
+        ) {
+            Ok(session) => session,
+            Err(error) if view.reports.is_empty() => return Err(error),
+            Err(_) => return Ok(view),
+        };
+        let mut client = ClientState::new(1, 0);
+        client.subscribe_timeline(timeline);
+        client.open_session(0);
+        let start_time = self.clock.now();
+        while view.is_incomplete() {
+            let timeout = if view.reports.is_empty() {
+                QUERY_TIMEOUT
+            } else {
+                PARTIAL_QUERY_TIMEOUT
+            };
+            if self.clock.now() - start_time >= timeout {
+                break;
+            }
+            if let Some(message) = client.poll_message(self.clock.now(), 0) {
+                session.submit_message(message).await;
+            }
+            tokio::time::sleep(QUERY_POLL_INTERVAL).await;
+            view = read_view();
+        }
+        Ok(view)
+    }
+
+    /// Scans every active timeline in short steps, between which routing continues.
+    pub(crate) async fn list_worst_timelines(
         &self,
         request: &ListWorstTimelinesRequest,
+        has_all_log_nodes: bool,
     ) -> Result<ListWorstTimelinesResponse, Status> {
         let limit = match request.limit {
             0 => DEFAULT_RANKING_LIMIT,
@@ -95,6 +152,7 @@ impl Broker {
             ))
         })?;
         let mut scan = LagScan::new(cluster, limit as usize);
+        scan.has_all_log_nodes = has_all_log_nodes;
         self.complete_scan(&mut scan).await;
         let build_ranking =
             |metric| Some(self.build_ranking(cluster, metric, scan.get_ranking(metric)));
@@ -105,6 +163,7 @@ impl Broker {
             timeline_count: scan.timeline_count,
             incomplete_count: scan.incomplete_count,
             stale_count: scan.stale_count,
+            has_all_log_nodes,
             is_rebuilding: self.is_rebuilding(),
         })
     }

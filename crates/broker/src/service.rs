@@ -28,13 +28,18 @@ const MAX_REQUEST_TIMELINES: usize = 10_000;
 
 pub(crate) fn create_routes(health: HealthService, transport: Transport) -> Routes {
     let broker = health.broker.clone();
-    let server = BrokerServer::new(Service { broker, transport });
+    let server = BrokerServer::new(Service {
+        broker,
+        health: health.clone(),
+        transport,
+    });
     Routes::new(server.max_decoding_message_size(MAX_REQUEST_BYTES))
         .add_service(FleetHealthServer::new(health).max_decoding_message_size(MAX_REQUEST_BYTES))
 }
 
 struct Service {
     broker: Broker,
+    health: HealthService,
     transport: Transport,
 }
 
@@ -106,7 +111,8 @@ impl broker_server::Broker for Service {
             .transport
             .get_identity(&request)?
             .get_tenant_restriction();
-        (self.broker.get_timeline(request.get_ref(), tenant)).map(Response::new)
+        let view = self.broker.get_timeline(request.get_ref(), tenant).await?;
+        Ok(Response::new(view))
     }
 
     async fn get_fleet(
@@ -122,7 +128,7 @@ impl broker_server::Broker for Service {
         request: Request<ListWorstTimelinesRequest>,
     ) -> Result<Response<ListWorstTimelinesResponse>, Status> {
         authorize_fleet_view(self.transport.get_identity(&request)?)?;
-        let response = self.broker.list_worst_timelines(request.get_ref()).await?;
+        let response = self.health.list_worst_timelines(request.get_ref()).await?;
         Ok(Response::new(response))
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use walbroker_core::{Instant, NodeId, TimelineId};
 
-use super::{NodeReport, Roster};
+use super::{GroupSummary, NodeReport, Roster};
 
 /// How often a node sends its [`NodeReport`].
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +18,8 @@ const PROBE_LIFETIME: Duration = Duration::from_secs(5);
 /// How long nodes describe a timeline after the last query about it.
 const WATCH_DURATION: Duration = Duration::from_secs(10);
 const MAX_WATCHED_COUNT: usize = 64;
+/// A node that has more groups sends them less often than once a second.
+const GROUPS_PER_REPORT: usize = 256;
 /// The default limit on a broker's sessions. The oldest report yields to a further one.
 const MAX_REPORT_COUNT: usize = 4096;
 
@@ -26,6 +28,7 @@ const MAX_REPORT_COUNT: usize = 4096;
 #[serde(default)]
 pub struct ReportReceipt {
     pub needs_roster: bool,
+    pub needs_groups: bool,
     pub watched_timelines: Vec<TimelineId>,
 }
 
@@ -34,6 +37,8 @@ pub struct ReportReceipt {
 pub struct HealthBoard {
     roster: Option<Roster>,
     reports: BTreeMap<NodeId, (Instant, NodeReport)>,
+    /// The last list of each log node, and when it arrived.
+    groups: BTreeMap<NodeId, (Instant, Vec<GroupSummary>)>,
     /// When each node last started, or returned from a silence.
     return_times: BTreeMap<NodeId, Instant>,
     watched_timelines: BTreeMap<TimelineId, Instant>,
@@ -50,12 +55,20 @@ impl HealthBoard {
         if !is_continued {
             self.return_times.insert(report.node, now);
         }
+        if let Some(groups) = report.groups.take() {
+            self.groups.insert(report.node, (now, groups));
+        }
+        let needs_groups = self.groups.get(&report.node).is_none_or(|(time, groups)| {
+            let skipped_count = (groups.len() / GROUPS_PER_REPORT) as u32;
+            !is_continued || now - *time >= REPORT_INTERVAL * skipped_count
+        });
         self.reports.insert(report.node, (now, report));
         if self.reports.len() > MAX_REPORT_COUNT {
             let oldest = self.reports.iter().min_by_key(|(_, (time, _))| *time);
             let node = *oldest.expect("the map is not empty").0;
             self.reports.remove(&node);
             self.return_times.remove(&node);
+            self.groups.remove(&node);
         }
         // A recovered store restarts from an older version, which no running node then exceeds.
         let is_outdated = self.roster.as_ref().is_none_or(|held| {
@@ -69,6 +82,7 @@ impl HealthBoard {
         (self.watched_timelines).retain(|_, time| now - *time < WATCH_DURATION);
         ReportReceipt {
             needs_roster,
+            needs_groups,
             watched_timelines: self.watched_timelines.keys().copied().collect(),
         }
     }
@@ -88,6 +102,11 @@ impl HealthBoard {
         let return_time = self.return_times.get(&node);
         self.get_current_report(now, node).is_some()
             && return_time.is_some_and(|&time| now - time >= PROBE_LIFETIME)
+    }
+
+    /// Returns the last list of the hibernating replicas of `node`, however old.
+    pub(super) fn get_groups(&self, node: NodeId) -> Option<&[GroupSummary]> {
+        self.groups.get(&node).map(|(_, groups)| &groups[..])
     }
 
     /// Records the result of the broker's own probes.

@@ -7,6 +7,7 @@ use walbroker_core::progress::{NodeLoad, NodeRole, NodeView, TimelineView};
 use walbroker_core::{Instant, Membership, NodeId, RackKey, TimelineId};
 
 use super::correlation::{collect_probes, diagnose_links, find_unconsumed_timelines};
+use super::groups::{IdleGroup, merge_groups};
 use super::process::diagnose_verification;
 use super::report::is_replica_excluded;
 use super::timeline::{count_unknown_replicas, find_quorum_cause};
@@ -253,7 +254,7 @@ fn diagnose_load(load: Option<NodeLoad>) -> Vec<Finding> {
     findings.chain(diagnose_verification(&load)).collect()
 }
 
-/// Counts the timelines without a quorum, from the broker's progress reports.
+/// Counts the timelines without a quorum, from the broker's progress reports and the nodes' groups.
 #[derive(Clone, Debug, Default)]
 pub struct QuorumCensus {
     unavailable_nodes: BTreeSet<NodeId>,
@@ -280,11 +281,7 @@ impl QuorumCensus {
             Some(membership) => Vec::from_iter(membership.iter_nodes()),
             None => Vec::from_iter(replicas.clone().map(|report| report.node)),
         };
-        let is_available = |node| {
-            !self.unavailable_nodes.contains(&node)
-                && !(self.excluded_nodes.get(&node))
-                    .is_some_and(|peers| is_replica_excluded(peers, &list_members()))
-        };
+        let is_available = |node| self.is_available(node, list_members);
         let available = replicas.clone().filter(|report| is_available(report.node));
         let has_quorum = |count: usize| count + unknown_count > REPLICA_COUNT / 2;
         let verified = available.clone().filter(|it| it.progress.is_verified);
@@ -300,10 +297,33 @@ impl QuorumCensus {
                 )
             }
         };
+        self.add_result(cause, 1, view.timeline);
+    }
+
+    fn add_group(&mut self, members: [NodeId; 3], group: &IdleGroup) {
+        self.reported_count = self.reported_count.saturating_add(group.count);
+        let is_available = |node| self.is_available(node, || members.to_vec());
+        let may_vote = |node| is_available(node) && !group.unverified_members.contains(&node);
+        let membership = Membership::new(members);
+        let cause = find_quorum_cause(
+            membership.has_quorum(is_available),
+            membership.has_quorum(may_vote),
+        );
+        self.add_result(cause, group.count, group.sample);
+    }
+
+    fn is_available(&self, node: NodeId, list_members: impl Fn() -> Vec<NodeId>) -> bool {
+        let unconfirmed_peers = self.excluded_nodes.get(&node);
+        !self.unavailable_nodes.contains(&node)
+            && !unconfirmed_peers.is_some_and(|peers| is_replica_excluded(peers, &list_members()))
+    }
+
+    fn add_result(&mut self, cause: Option<Cause>, timeline_count: u64, sample: TimelineId) {
         if let Some(cause) = cause {
-            *self.counts.entry(cause).or_default() += 1;
-            if self.sample.len() < MAX_LISTED_TIMELINE_COUNT {
-                self.sample.push(view.timeline);
+            let count = self.counts.entry(cause).or_default();
+            *count = count.saturating_add(timeline_count);
+            if self.sample.len() < MAX_LISTED_TIMELINE_COUNT && !self.sample.contains(&sample) {
+                self.sample.push(sample);
             }
         }
     }
@@ -361,13 +381,13 @@ impl FleetHealth {
 
     /// Returns a census for the caller to feed and pass to [`Self::finish_census`]. A timeline has
     /// one replica per rack in each of its sets, so none is needed while at most one rack is impaired.
-    pub fn start_census(&self) -> Option<QuorumCensus> {
+    pub fn start_census(&self, board: &HealthBoard) -> Option<QuorumCensus> {
         let impaired_rack_count = self.count_racks(|node| {
             node.is_unavailable()
                 || self.excluded_nodes.contains_key(&node.id)
                 || node.diagnosis.find_cause(Cause::Unverified).is_some()
         });
-        (impaired_rack_count > 1).then(|| QuorumCensus {
+        let mut census = (impaired_rack_count > 1).then(|| QuorumCensus {
             unavailable_nodes: (self.iter_log_nodes().filter(|node| node.is_unavailable()))
                 .map(|node| node.id)
                 .collect(),
@@ -375,7 +395,28 @@ impl FleetHealth {
             excluded_nodes: self.excluded_nodes.clone(),
             moves: self.moves.clone(),
             ..QuorumCensus::default()
-        })
+        })?;
+        let lists = self
+            .iter_log_nodes()
+            .filter_map(|node| Some((node.id, board.get_groups(node.id)?)));
+        let is_running = |id| self.get_node(id).is_some_and(|node| node.load.is_some());
+        for (members, mut group) in merge_groups(&lists.collect(), is_running) {
+            // A node's findings are more recent than its list.
+            group.unverified_members.retain(|&id| {
+                self.get_node(id)
+                    .is_some_and(|node| node.diagnosis.find_cause(Cause::Unverified).is_some())
+            });
+            census.add_group(members, &group);
+        }
+        Some(census)
+    }
+
+    /// Returns whether the reports of every log node reach the broker, so that a timeline without
+    /// any is idle.
+    pub fn has_all_log_nodes(&self) -> bool {
+        self.timeline_count.is_some()
+            && self.diagnosis.find_cause(Cause::BrokerRefused).is_none()
+            && self.iter_log_nodes().all(|node| node.load.is_some())
     }
 
     /// Adds the findings of `census`, which has seen every timeline that the broker knows.

@@ -11,6 +11,7 @@ mod cause;
 mod contact;
 mod correlation;
 mod fleet;
+mod groups;
 mod process;
 mod report;
 mod stalls;
@@ -28,6 +29,7 @@ pub use self::board::{HealthBoard, REPORT_INTERVAL, ReportReceipt};
 pub use self::cause::Cause;
 pub use self::contact::{NodeContact, diagnose_contact};
 pub use self::fleet::{FleetHealth, FleetObservation, NodeHealth, QuorumCensus, diagnose_fleet};
+pub use self::groups::GroupSummary;
 pub use self::process::{
     LogNodeFacts, PageServerFacts, ProcessFacts, StoreFailure, diagnose_certificate,
     diagnose_process,

@@ -64,6 +64,7 @@ pub struct LogNodeFacts {
     pub limited_tenants: FxHashMap<TenantId, String>,
     /// Those of the requested timelines.
     pub replicas: Vec<ReplicaDetail>,
+    pub groups: Vec<super::GroupSummary>,
     pub tails: Option<Vec<super::TailReference>>,
     /// See [`super::NodeReport`] for these six.
     pub uncompared_timelines: Vec<TimelineId>,

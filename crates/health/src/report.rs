@@ -10,8 +10,8 @@ use walbroker_core::{
     BatchId, CatalogVersion, ClusterId, Membership, NodeId, RackKey, StreamEpoch, TimelineId,
 };
 
-use super::Finding;
 use super::timeline::REPLICA_COUNT;
+use super::{Finding, GroupSummary};
 
 const PROBED_NODE_COUNT: usize = 3;
 /// Requests are billed, so their rate must not grow with the fleet.
@@ -41,6 +41,8 @@ pub struct NodeReport {
     /// The node's replicas of the timelines that the broker has asked about. A page server describes
     /// all of these timelines, from its catalog.
     pub replicas: Vec<ReplicaDetail>,
+    /// A log node's hibernating replicas, if the broker has asked for them.
+    pub groups: Option<Vec<GroupSummary>>,
     /// Present if the caller has asked a log node for them.
     pub tails: Option<Vec<TailReference>>,
     /// The timelines of which a log node holds a committed segment that it has

@@ -1,5 +1,6 @@
 //! Cases that a running cluster reaches only by chance. `end_to_end::health` covers each fault.
 
+mod idle_timelines;
 mod partial_views;
 
 use std::time::Duration;
@@ -175,7 +176,7 @@ fn census_does_not_mistake_a_new_timeline_for_a_lost_quorum() {
     let mut board = HealthBoard::default();
     send_reports(&mut board, 0, &[1, 2], &[(1, 3), (2, 3)]);
     let mut health = diagnose_board(&board, 0, &[1, 2]);
-    assert!(health.start_census().is_none());
+    assert!(health.start_census(&board).is_none());
     health.nodes[1].diagnosis = [Finding::new(Cause::Unverified, "")].into_iter().collect();
     let create_report = |&(node, is_verified)| ReportView {
         report: Report {
@@ -192,7 +193,7 @@ fn census_does_not_mistake_a_new_timeline_for_a_lost_quorum() {
         has_no_consumer: false,
     };
     for (reports, expected) in [(&[(1, true)][..], 0), (&[(1, true), (2, false)], 1)] {
-        let (mut health, mut census) = (health.clone(), health.start_census().unwrap());
+        let (mut health, mut census) = (health.clone(), health.start_census(&board).unwrap());
         census.add_timeline(&TimelineView {
             timeline: 1.into(),
             reports: reports.iter().map(create_report).collect(),

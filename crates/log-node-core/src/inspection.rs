@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use walbroker_catalog::TimelineSpec;
 use walbroker_core::peer_table::PeerState;
+use walbroker_core::progress::Progress;
 use walbroker_core::protocol::Refusal;
 use walbroker_core::{Instant, Membership, NodeId, TimelineId};
-use walbroker_health::{Cause, Finding, LogNodeFacts, TailReference};
+use walbroker_health::{Cause, Finding, LogNodeFacts, ReplicaDetail, TailReference};
 
 use super::LogNode;
 use super::replica::Replica;
@@ -81,8 +83,9 @@ impl LogNode {
             limited_tenants: context.admission.tenants.list_limited_tenants(context.now),
             replicas: timelines
                 .iter()
-                .filter_map(|timeline| Some(self.replicas.get_replica(*timeline)?.build_detail()))
+                .filter_map(|&timeline| self.build_replica_detail(timeline))
                 .collect(),
+            groups: self.hibernating.list_group_summaries(),
             tails: None,
             uncompared_timelines: Vec::new(),
             is_excluded: context.is_excluded() || !unconfirmed_peers.is_empty(),
@@ -113,6 +116,32 @@ impl LogNode {
             .filter(|replica| replica.has_uncompared_segment())
             .map(|replica| replica.spec.id)
             .collect()
+    }
+
+    /// Returns what the replica of `timeline` would publish, if it hibernates. It does not wake.
+    pub fn find_idle_report(&self, timeline: TimelineId) -> Option<(TimelineSpec, Progress)> {
+        let spec = self
+            .hibernating
+            .get_record(timeline)?
+            .decode_metadata()
+            .spec;
+        Some((spec, self.find_hibernating_progress(timeline)?))
+    }
+
+    fn build_replica_detail(&self, timeline: TimelineId) -> Option<ReplicaDetail> {
+        if let Some(replica) = self.replicas.get_replica(timeline) {
+            return Some(replica.build_detail());
+        }
+        let (spec, _) = self.find_idle_report(timeline)?;
+        Some(ReplicaDetail {
+            spec,
+            consumer_node: self
+                .applied_catalog
+                .as_ref()?
+                .get_consumer_node(spec.consumer),
+            stream_epoch: Default::default(),
+            is_streaming: false,
+        })
     }
 
     fn get_membership(&self, timeline: TimelineId) -> Option<Membership> {

@@ -275,6 +275,10 @@ impl EventLoop {
         if let Some(Ok(request)) = self.segment_requests.as_mut().map(mpsc::Receiver::try_recv) {
             _ = request.send(self.node.list_trimmed_segments());
         }
+        let queries = self.progress.take_queries().into_iter();
+        for (spec, progress) in queries.filter_map(|id| self.node.find_idle_report(id)) {
+            self.progress.answer_query(&spec, progress);
+        }
         self.prefetcher.handle_tick(self.clock.now());
         self.disk.publish_stall(self.node.is_writing());
         self.node

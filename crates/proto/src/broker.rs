@@ -188,6 +188,7 @@ impl From<ClientMessage> for v1::BrokerSessionRequest {
             row_keys: message.rows.keys,
             row_values: message.rows.values,
             load: message.load.map(Into::into),
+            has_backlog: message.has_backlog,
         }
     }
 }
@@ -214,6 +215,7 @@ impl TryFrom<v1::BrokerSessionRequest> for ClientMessage {
                 values: request.row_values,
             },
             load: request.load.map(Into::into),
+            has_backlog: request.has_backlog,
         })
     }
 }
@@ -230,6 +232,7 @@ impl From<BrokerMessage> for v1::BrokerSessionResponse {
             row_values: message.rows.values,
             loads: loads.collect(),
             refusal: message.refusal,
+            queries: message.queries.into_iter().map(Into::into).collect(),
         }
     }
 }
@@ -246,6 +249,7 @@ impl From<v1::BrokerSessionResponse> for BrokerMessage {
                 .filter_map(|item| Some((NodeId(item.node), item.load?.into())))
                 .collect(),
             refusal: response.refusal,
+            queries: response.queries.into_iter().map(Into::into).collect(),
         }
     }
 }

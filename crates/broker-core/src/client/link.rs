@@ -150,6 +150,7 @@ impl Link {
             message.load = load.filter(|_| self.sent_load != load);
             self.sent_load = load;
         }
+        message.has_backlog = self.has_remainder;
         message.acknowledged_cost = self.flow.record_sent(now, message.get_cost());
         message
     }

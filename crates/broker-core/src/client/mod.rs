@@ -1,5 +1,6 @@
 //! The client side: handles, republishing, and the merge of several brokers' reports.
 
+mod answers;
 mod bases;
 mod inbox;
 mod link;
@@ -13,6 +14,7 @@ use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::progress::{NodeLoad, Progress, Report};
 use walbroker_core::{Instant, TenantId, TimelineId};
 
+use self::answers::Answers;
 use self::inbox::Inbox;
 pub use self::inbox::Updates;
 use self::link::Link;
@@ -30,6 +32,8 @@ struct Timeline {
     tenant: Option<TenantId>,
     has_no_consumer: bool,
     latest: Option<Version>,
+    /// Set while the registration only answers a query.
+    expiry_time: Option<Instant>,
 }
 
 /// A node's registrations and latest values, and its sessions with any number of brokers.
@@ -49,6 +53,7 @@ pub struct ClientState {
     highest_sequence: u64,
     links: Vec<Option<Link>>,
     inbox: Inbox,
+    answers: Answers,
     /// When compaction was last considered, and the number of timelines then.
     compaction_check: (Instant, usize),
 }
@@ -63,6 +68,7 @@ impl ClientState {
             highest_sequence: initial_sequence,
             links: vec![None; broker_count],
             inbox: Inbox::default(),
+            answers: Answers::default(),
             compaction_check: (Instant::ZERO, 0),
         }
     }
@@ -78,6 +84,11 @@ impl ClientState {
     pub fn register_timeline(&mut self, timeline: TimelineId, tenant: Option<TenantId>) {
         self.subscribe_timeline(timeline);
         let handle = self.handles[&timeline];
+        let entry = &mut self.timelines[handle as usize];
+        // The reports that arrived during an answer were for no replica or stream.
+        if entry.expiry_time.take().is_some() {
+            self.replay_reports(timeline);
+        }
         let entry = &mut self.timelines[handle as usize];
         if !entry.is_publisher || entry.tenant != tenant {
             (entry.is_publisher, entry.tenant) = (true, tenant);
@@ -109,6 +120,7 @@ impl ClientState {
                 tenant: None,
                 has_no_consumer: false,
                 latest: None,
+                expiry_time: None,
             }) as u32;
             self.handles.insert(timeline, handle);
             self.inbox.add_timeline(handle, timeline);
@@ -207,6 +219,7 @@ impl ClientState {
         broker: usize,
         message: &BrokerMessage,
     ) -> Result<(), ProtocolError> {
+        self.answers.add_queries(&message.queries);
         match &mut self.links[broker] {
             Some(link) => link.handle_message(now, message, &mut self.inbox),
             None => Ok(()),
@@ -216,6 +229,7 @@ impl ClientState {
     /// Returns the next message for `broker` if one is due.
     pub fn poll_message(&mut self, now: Instant, broker: usize) -> Option<ClientMessage> {
         if now - self.compaction_check.0 >= COMPACTION_CHECK_INTERVAL {
+            self.expire_answers(now);
             self.compact_if_sparse(now);
         }
         let link = self.links[broker].as_mut()?;

@@ -1,6 +1,7 @@
 //! The broker side: sessions, quotas and the routing of reports to subscribers.
 
 mod outbox;
+mod queries;
 mod quotas;
 mod refusals;
 mod session;
@@ -22,6 +23,7 @@ pub use self::session::{SessionError, SessionId};
 use self::table::RoutingTable;
 pub use self::unary::Publication;
 pub use self::views::{LagRanking, LagScan};
+use super::flow::Backlog;
 use super::rows::MAX_HANDLE_COUNT;
 use super::{BrokerMessage, ClientMessage, Participant, ProtocolError, Registration};
 
@@ -163,7 +165,7 @@ impl Router {
         self.table.remove_session(id.index);
         let Participant { cluster, reporter } = session.participant;
         if let Some(state) = self.clusters.get_mut(&cluster)
-            && state.remove_session(reporter.as_ref()) == 0
+            && state.remove_session(id, reporter.as_ref()) == 0
         {
             self.clusters.remove(&cluster);
         }
@@ -207,8 +209,11 @@ impl Router {
         let mut message = BrokerMessage::default();
         if session.flow.has_credit() {
             message.rows = self.table.take_rows(id.index);
-            message.loads =
-                session.collect_loads(now, &self.clusters[&session.participant.cluster]);
+            let cluster = &self.clusters[&session.participant.cluster];
+            message.loads = session.collect_loads(now, cluster);
+            if let Some(cursor) = &mut session.query_cursor {
+                message.queries = cluster.queries.read_queries(cursor);
+            }
             message.refusal = session.refusal.take().map(|error| error.to_string());
         }
         message.acknowledged_cost = session.flow.record_sent(now, message.get_cost());
@@ -220,7 +225,15 @@ impl Router {
     /// Returns when the next message for a session is due.
     pub fn get_deadline(&self, id: SessionId) -> Result<Instant, SessionError> {
         let session = self.get_session(id)?;
-        let backlog = self.table.outboxes.get(id.index).get_backlog();
+        let mut backlog = self.table.outboxes.get(id.index).get_backlog();
+        let queries = &self.clusters[&session.participant.cluster].queries;
+        if matches!(backlog, Backlog::Empty)
+            && session
+                .query_cursor
+                .is_some_and(|cursor| queries.has_query(cursor))
+        {
+            backlog = Backlog::PartialBatch;
+        }
         let mut flush_interval = self.settings.flush_interval;
         if self.sessions.len() > LARGE_FLEET_SESSION_COUNT {
             flush_interval += flush_interval / 2;
@@ -287,6 +300,7 @@ impl Router {
     ) -> Result<(), ProtocolError> {
         let session = &mut self.sessions[index.into()];
         session.last_message_time = now;
+        session.is_republished |= !message.has_backlog;
         (session.flow).record_received(now, message.get_cost(), message.acknowledged_cost)?;
         let cluster = session.participant.cluster;
         let node = (session.participant.reporter.as_ref()).map(|reporter| reporter.node);
@@ -304,6 +318,7 @@ impl Router {
                 self.sessions[index.into()].refusal = Some(error);
             }
         }
+        self.update_queries(index, message);
         self.table.route_rows(now, index, &message.rows)?;
         self.counters.update_count += message.rows.get_row_count() as u64;
         self.counters.received_bytes += message.rows.get_byte_count() as u64;
@@ -311,6 +326,24 @@ impl Router {
             cluster.set_load(node.ok_or(ProtocolError::MissingReporter)?, load);
         }
         Ok(())
+    }
+
+    /// Replaces the queries of the handles that `message` has just removed or registered.
+    fn update_queries(&mut self, index: u16, message: &ClientMessage) {
+        let Session {
+            id, participant, ..
+        } = &self.sessions[index.into()];
+        let cluster = self.clusters.get_mut(&participant.cluster);
+        let queries = &mut cluster.expect("a session has a cluster").queries;
+        for &handle in &message.removed_handles {
+            queries.remove_query(*id, handle);
+        }
+        for registration in &message.registrations {
+            queries.remove_query(*id, registration.handle);
+            if !registration.is_publisher && self.table.is_registered(index, registration.handle) {
+                queries.add_query(*id, registration.handle, registration.timeline);
+            }
+        }
     }
 
     fn add_registration(

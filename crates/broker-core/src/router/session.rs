@@ -7,6 +7,7 @@ use walbroker_core::progress::{Incarnation, NodeLoad, NodeRole};
 use walbroker_core::{Instant, NodeId, TenantId, TimelineId};
 
 use super::MAX_RACK_BYTES;
+use super::queries::Queries;
 use super::quotas::SessionClass;
 use crate::flow::{BROKER_WINDOW, Backlog, Flow};
 use crate::{MAX_PUBLISHER_COUNT, Participant, ProtocolError, Reporter};
@@ -58,12 +59,16 @@ pub(super) struct Session {
     pub(super) tenant: Option<TenantId>,
     pub(super) flow: Flow<BROKER_WINDOW>,
     pub(super) last_message_time: Instant,
+    /// Whether the client has sent all that it had when the session opened.
+    pub(super) is_republished: bool,
     /// The latest refusal of a registration that the client has not been sent.
     pub(super) refusal: Option<SessionError>,
     /// The vacant handles of a session without a stream, whose handles the router assigns.
     pub(super) free_handles: Option<Vec<u32>>,
     /// How many units of `max_registrations` each handle takes.
     pub(super) handle_weight: usize,
+    /// The number of the first query that the session has not been sent. Only the fleet's nodes get any.
+    pub(super) query_cursor: Option<u64>,
     /// The [`Cluster::load_version`] that the client has been sent.
     load_version: u64,
     next_loads_time: Instant,
@@ -78,12 +83,14 @@ impl Session {
     ) -> Self {
         Self {
             id,
+            query_cursor: (participant.reporter.is_some() && tenant.is_none()).then_some(0),
             participant,
             tenant,
             flow: Flow::with_flush_offset(
                 FLUSH_GROUP_OFFSET * (id.index / FLUSH_GROUP_SIZE).into(),
             ),
             last_message_time: now,
+            is_republished: false,
             refusal: None,
             free_handles: None,
             handle_weight: 1,
@@ -136,6 +143,7 @@ pub(super) struct Node {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Cluster {
     pub(super) nodes: BTreeMap<NodeId, Node>,
+    pub(super) queries: Queries,
     session_count: usize,
     /// The number of loads that log nodes have published.
     load_version: u64,
@@ -156,7 +164,12 @@ impl Cluster {
     }
 
     /// Returns the number of remaining sessions.
-    pub(super) fn remove_session(&mut self, reporter: Option<&Reporter>) -> usize {
+    pub(super) fn remove_session(
+        &mut self,
+        session: SessionId,
+        reporter: Option<&Reporter>,
+    ) -> usize {
+        self.queries.remove_session(session);
         if let Some(reporter) = reporter {
             self.nodes.remove(&reporter.node);
         }

@@ -48,6 +48,9 @@ pub struct LagScan {
     pub timeline_count: u64,
     pub incomplete_count: u64,
     pub stale_count: u64,
+    /// Whether every log node reports. A missing report on a timeline without unreleased bytes then
+    /// means that its publisher hibernates.
+    pub has_all_log_nodes: bool,
     /// If present, it is given every timeline.
     pub census: Option<QuorumCensus>,
     /// Indexed by [`LagMetric`].
@@ -99,6 +102,18 @@ impl Router {
             .collect()
     }
 
+    /// Counts the nodes of `cluster` that have sent all that they had when their sessions opened.
+    pub fn count_republished_nodes(&self, cluster: ClusterId) -> usize {
+        let nodes = self
+            .clusters
+            .get(&cluster)
+            .into_iter()
+            .flat_map(|cluster| cluster.nodes.values());
+        nodes
+            .filter(|node| self.sessions[node.session.index.into()].is_republished)
+            .count()
+    }
+
     /// Returns the number of timelines of `cluster` that have a registration.
     pub fn count_timelines(&self, cluster: ClusterId) -> usize {
         self.table.count_cluster_timelines(cluster)
@@ -135,7 +150,8 @@ impl Router {
             view.reports
                 .extend(self.iter_report_views(now, topic, None));
             scan.timeline_count += 1;
-            scan.incomplete_count += u64::from(view.is_incomplete());
+            let is_idle = scan.has_all_log_nodes && is_released(&view);
+            scan.incomplete_count += u64::from(view.is_incomplete() && !is_idle);
             scan.stale_count += u64::from(view.is_stale());
             if let Some(census) = &mut scan.census {
                 census.add_timeline(&view);
@@ -169,4 +185,11 @@ impl Router {
     fn get_silence(&self, now: Instant, session: u16) -> Duration {
         now - self.sessions[session.into()].last_message_time
     }
+}
+
+/// Returns whether no report of `view` has a byte that the consumer has yet to checkpoint.
+fn is_released(view: &TimelineView) -> bool {
+    let mut positions = view.reports.iter().map(|view| view.report.progress);
+    !view.needs_delivery()
+        || positions.all(|progress| progress.flush_lsn <= progress.page_durable_lsn)
 }

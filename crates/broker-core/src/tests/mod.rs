@@ -3,6 +3,7 @@
 mod consumers;
 mod fixture;
 mod properties;
+mod queries;
 mod quotas;
 mod routing;
 mod views;

@@ -27,9 +27,13 @@ export class LagPlot {
     const { total_bytes, timelines } = rankings[this.#metric];
     const now = performance.now();
     this.#samples = this.#samples.filter(({ time }) => now - time <= MAX_SPAN_MS);
-    const isKnown = timelines.some(({ reports }) => reports.some(isCurrentReplica)) || timelineCount === 0;
-    // The broker forgets a timeline on which no node reports.
-    const incompleteCount = rankings.incomplete_count + Math.max(0, (timelineCount ?? 0) - rankings.timeline_count);
+    const isKnown =
+      timelines.some(({ reports }) => reports.some(isCurrentReplica)) ||
+      timelineCount === 0 ||
+      rankings.has_all_log_nodes;
+    // A timeline on which no node reports is idle, unless a node is missing.
+    const unknownCount = rankings.has_all_log_nodes ? 0 : Math.max(0, (timelineCount ?? 0) - rankings.timeline_count);
+    const incompleteCount = rankings.incomplete_count + unknownCount;
     const isPartial = isKnown && incompleteCount > 0;
     if (isKnown) this.#samples.push({ time: now, bytes: Number(total_bytes), isPartial });
     const note = `partial: reports are missing on ${formatCount(incompleteCount)} timeline${incompleteCount > 1 ? "s" : ""}`;

@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use walbroker_broker_core::ClientState;
 pub use walbroker_broker_core::{Participant, Reporter, Updates};
-use walbroker_catalog::ConsumerSpec;
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::progress::{NodeLoad, Progress};
 use walbroker_core::{Instant, TenantId, TimelineId};
 use walbroker_proto::{Identity, Transport, TransportError};
@@ -216,6 +216,19 @@ impl ProgressClient {
     /// Returns the reports and loads that have arrived, without waiting.
     pub fn try_next_updates(&self) -> Option<Updates> {
         self.shared.state.lock().client.poll_updates()
+    }
+
+    /// For the fleet's nodes: see [`ClientState::take_queries`].
+    #[doc(hidden)]
+    pub fn take_queries(&self) -> Vec<TimelineId> {
+        self.shared.state.lock().client.take_queries()
+    }
+
+    /// For the fleet's nodes: see [`ClientState::answer_query`].
+    #[doc(hidden)]
+    pub fn answer_query(&self, spec: &TimelineSpec, progress: Progress) {
+        let now = self.shared.clock.now();
+        self.update_state(|client| client.answer_query(now, spec, progress));
     }
 
     /// Returns the state of each connection, in the order of the broker addresses.

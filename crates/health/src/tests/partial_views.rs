@@ -100,7 +100,10 @@ fn consumer_is_absent_only_if_every_reporting_replica_misses_it() {
 #[test]
 fn running_node_that_is_excluded_counts_toward_no_quorum() {
     let mut state = diagnose_reports(&[1, 2], |id, report| report.is_excluded = id == 2);
-    let (mut census, reports) = (state.1.start_census().unwrap(), [(1, false), (2, false)]);
+    let (mut census, reports) = (
+        state.1.start_census(&state.0).unwrap(),
+        [(1, false), (2, false)],
+    );
     census.add_timeline(&create_view(&reports));
     state.1.finish_census(census);
     assert_eq!(state.1.no_quorum_count, 1);
@@ -120,7 +123,10 @@ fn replica_of_a_returning_node_counts_once_its_own_peers_have_admitted_it() {
                 (report.is_excluded, report.unconfirmed_peers) = (true, vec![NodeId(peer)]);
             }
         });
-        let (mut census, reports) = (state.1.start_census().unwrap(), &reports[..report_count]);
+        let (mut census, reports) = (
+            state.1.start_census(&state.0).unwrap(),
+            &reports[..report_count],
+        );
         census.add_timeline(&create_view(reports));
         state.1.finish_census(census);
         assert_eq!(state.1.no_quorum_count, u64::from(!has_quorum));

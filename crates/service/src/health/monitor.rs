@@ -38,6 +38,8 @@ const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
 /// How many timelines without a consumer a report names, beside the requested ones.
 const MAX_UNCONSUMED_COUNT: usize = 64;
+/// Keeps a report below the broker's limit of 2 MiB. It suffices for 270 log nodes in three racks.
+const MAX_GROUP_COUNT: usize = 8192;
 
 /// The connections of the last successful probes, by node and address.
 type Channels = FxHashMap<(NodeId, String), Channel>;
@@ -237,6 +239,7 @@ impl HealthMonitor {
         loop {
             let request = receipt.take().unwrap_or(ReportReceipt {
                 needs_roster: true,
+                needs_groups: true,
                 watched_timelines: Vec::new(),
             });
             if let Some(mut report) = self.build_report(request.watched_timelines, false).await
@@ -245,6 +248,13 @@ impl HealthMonitor {
                 let catalog = self.catalog.get_catalog();
                 report.store_name_hash = Some(self.store_name_hash);
                 report.roster = request.needs_roster.then(|| Roster::new(&catalog));
+                if request.needs_groups {
+                    let facts = self.facts.lock();
+                    let groups = facts.log_node.as_ref().map(|node| &node.groups);
+                    report.groups = groups
+                        .filter(|groups| groups.len() <= MAX_GROUP_COUNT)
+                        .cloned();
+                }
                 let mut client = FleetHealthClient::new(current.clone());
                 let call = client.report_health(HealthDocument::from_value(&report));
                 // A connection to a machine that has lost power would hang for minutes.

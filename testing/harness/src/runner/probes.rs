@@ -26,9 +26,6 @@ const PROBE_CONCURRENCY: usize = 2048;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Three replicas and a page server.
-const REPORTS_PER_TIMELINE: usize = 4;
-
 impl Coordinator {
     /// Reports the totals over all timelines after each `interval` of the load.
     pub(super) async fn report_totals(&self, interval: Option<Duration>) {
@@ -138,8 +135,8 @@ impl Coordinator {
 }
 
 impl LocalFleet {
-    /// Records how long `broker`, which has just started, takes to have the report of every replica
-    /// and to send it to every subscriber.
+    /// Records how long `broker`, which has just started, takes to have the report of every
+    /// replica that is awake, and to send it to every subscriber.
     pub(super) async fn measure_view_rebuild(&self, coordinator: &Coordinator, broker: ProcessId) {
         let address = self.get_node_mut(broker).address.to_string();
         let channel = coordinator
@@ -151,16 +148,18 @@ impl LocalFleet {
         let mut current_nodes = BTreeSet::new();
         loop {
             let catalog = coordinator.client.get_catalog_client().get_catalog();
+            let nodes = catalog.iter_nodes().map(|spec| spec.id);
+            let mut publishers = nodes.filter(|&id| catalog.get_node_timeline_count(id) > 0);
             if let Ok(fleet) = client
                 .get_fleet(GetFleetRequest::default())
                 .await
                 .map(tonic::Response::into_inner)
-                && fleet
-                    .nodes
-                    .iter()
-                    .map(|node| node.report_count as usize)
-                    .sum::<usize>()
-                    >= REPORTS_PER_TIMELINE * catalog.get_timeline_count()
+                && fleet.republished_count as usize == fleet.nodes.len()
+                && publishers.all(|id| {
+                    let mut reporters =
+                        fleet.nodes.iter().filter_map(|node| node.reporter.as_ref());
+                    reporters.any(|reporter| reporter.node == id.0)
+                })
             {
                 current_nodes.extend(
                     (0..fleet.nodes.len()).filter(|&index| fleet.nodes[index].dirty_count == 0),

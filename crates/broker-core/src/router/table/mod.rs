@@ -358,6 +358,10 @@ impl RoutingTable {
             .filter_map(move |(member, _)| StoredReport::from_member(&self.tables, member, tenant))
     }
 
+    pub(super) fn is_registered(&self, session: u16, handle: u32) -> bool {
+        self.find_handle_topic(session, handle).is_some()
+    }
+
     fn find_handle_topic(&self, session: u16, handle: u32) -> Option<&Topic> {
         let table = &self.tables[usize::from(session)];
         (table.entries.get(handle)?.state != EntryState::Vacant)

@@ -36,10 +36,12 @@ pub(crate) struct Arguments {
 
 #[derive(Serialize)]
 struct Ranking {
-    /// The sum of the metric over all timelines.
+    /// The sum of the metric over all active timelines.
     total_bytes: u64,
     timeline_count: u64,
-    /// Includes the timelines of the catalog on which the broker has no report at all.
+    /// The timelines that hibernate, and so are not ranked. Zero while a log node does not report.
+    idle_count: u64,
+    /// Includes the timelines without any report, unless they are known to be idle.
     incomplete_count: u64,
     stale_count: u64,
     is_rebuilding: bool,
@@ -70,10 +72,17 @@ pub(super) async fn print_ranking(arguments: Arguments) -> anyhow::Result<()> {
     }
     .unwrap_or_default();
     let timeline_count = scan.timeline_count.max(catalog.get_timeline_count() as u64);
+    let unreported_count = timeline_count - scan.timeline_count;
+    let idle_count = if scan.has_all_log_nodes {
+        unreported_count
+    } else {
+        0
+    };
     let ranking = Ranking {
         total_bytes: worst.total_bytes,
         timeline_count,
-        incomplete_count: scan.incomplete_count + (timeline_count - scan.timeline_count),
+        idle_count,
+        incomplete_count: scan.incomplete_count + unreported_count - idle_count,
         stale_count: scan.stale_count,
         is_rebuilding: scan.is_rebuilding,
         timelines: worst.timelines,
@@ -97,6 +106,12 @@ fn format_ranking(ranking: &Ranking) -> String {
             format_count(*timeline_count, "timeline")
         ),
     ];
+    if ranking.idle_count > 0 {
+        lines.push(format!(
+            "idle, and not in the total: {}",
+            ranking.idle_count
+        ));
+    }
     if incomplete_count + stale_count > 0 {
         lines.push(format!("warning: the view of {incomplete_count} timelines is incomplete, and that of {stale_count} is stale"));
     }

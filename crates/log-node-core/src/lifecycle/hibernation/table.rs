@@ -10,6 +10,7 @@ use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{KeyRange, ReplicaState};
 use walbroker_core::rules::{Digest, Exclusion, ReplicaGroup, UnverifiedCause};
 use walbroker_core::{Instant, Lsn, NodeId, StreamEpoch, TimelineId};
+use walbroker_health::GroupSummary;
 
 use super::comparison::PeerComparison;
 use super::digest_map::DigestMap;
@@ -168,6 +169,18 @@ impl HibernationTable {
             is_verified: group.find_replica_cause(context, &metadata).is_none(),
             ..record.build_state(&metadata).progress
         })
+    }
+
+    pub(crate) fn list_group_summaries(&self) -> Vec<GroupSummary> {
+        let summarize_group = |(&members, group): (&GroupKey, &Group)| {
+            Some(GroupSummary {
+                members,
+                count: group.records.get_count() as u64,
+                is_verified: group.status.get_unverified_cause().is_none(),
+                sample: group.records.iter_range(KeyRange::default()).next()?.0,
+            })
+        };
+        self.groups.iter().filter_map(summarize_group).collect()
     }
 
     pub(crate) fn list_group_metadata(&self) -> Vec<GroupMetadata> {
