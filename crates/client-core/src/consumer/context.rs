@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use walbroker_core::flow::TokenBucket;
 use walbroker_core::links::Links;
 use walbroker_core::protocol::{RequestBody, Subscribe};
@@ -14,7 +15,7 @@ use walbroker_core::{
 use super::hedge::HedgeBudget;
 use super::lease::{Arrivals, Lease, Role};
 use super::nodes::NodeTable;
-use super::{Chunk, ConsumerEvent, ConsumerSettings};
+use super::{Activity, Chunk, ConsumerEvent, ConsumerSettings};
 
 /// Subscriptions that delivery does not wait for are limited to this rate per second, or to all
 /// streams in [`MAX_REPAIR_DURATION`] if that is more. A burst of them would delay live records.
@@ -69,8 +70,13 @@ pub(super) struct Context {
     /// The time for which the consumer has been receiving. It excludes the consumer's own pauses.
     pub(super) now: Instant,
     pub(super) links: Links,
-    /// The shards of all timelines so far, or `None` if replicas may not end streams by hibernating.
-    pub(super) watched_shards: Option<BTreeSet<ShardId>>,
+    pub(super) watched_shards: BTreeSet<ShardId>,
+    /// All log nodes of the cluster.
+    pub(super) log_nodes: BTreeSet<NodeId>,
+    /// The nodes that have announced each timeline without a stream, since the last step of the clock.
+    pub(super) announcing_nodes: FxHashMap<TimelineId, Vec<NodeId>>,
+    /// The streams that may end after the batch that is being handled.
+    pub(super) hibernating_timelines: Vec<TimelineId>,
     pub(super) nodes: NodeTable,
     /// Those of the batch that is being handled.
     pub(super) arrivals: Arrivals,
@@ -84,6 +90,7 @@ pub(super) struct Context {
     pub(super) needs_sweep: bool,
     pub(super) chunks: Vec<Chunk>,
     pub(super) events: Vec<ConsumerEvent>,
+    pub(super) activities: Vec<Activity>,
 }
 
 impl Context {
@@ -101,6 +108,10 @@ impl Context {
 
     pub(super) fn add_member(&mut self, id: NodeId) {
         self.nodes.get_node_mut(id).timeline_count += 1;
+        self.connect_node(id);
+    }
+
+    pub(super) fn connect_node(&mut self, id: NodeId) {
         if !self.links.is_requested(id) && !self.links.is_open(id) {
             self.nodes.reset_session(id, true);
         }

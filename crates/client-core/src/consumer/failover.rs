@@ -194,7 +194,7 @@ impl Stream {
         }
     }
 
-    fn iter_requests(&self) -> impl Iterator<Item = &Request> {
+    pub(super) fn iter_requests(&self) -> impl Iterator<Item = &Request> {
         (self.members.iter()).filter_map(|member| member.request.as_deref())
     }
 
@@ -384,7 +384,7 @@ impl Stream {
         context.start_timer(Timer::Review, self.timeline, delay);
     }
 
-    fn is_available(&self, context: &Context, member: &Member) -> bool {
+    pub(super) fn is_available(&self, context: &Context, member: &Member) -> bool {
         let node = context.nodes.get_node(member.node);
         node.is_responsive()
             && !node.is_draining

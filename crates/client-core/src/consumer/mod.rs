@@ -21,7 +21,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use walbroker_catalog::TimelineSpec;
+use walbroker_catalog::{Catalog, NodeState, TimelineSpec};
 use walbroker_core::links::{LinkEvent, Links};
 use walbroker_core::prefetch::prefetch_values;
 use walbroker_core::progress::{NodeRole, Progress, Report};
@@ -33,7 +33,9 @@ use walbroker_core::{CatalogVersion, Instant, Lsn, Membership, NodeId, Term, Tim
 use self::context::{Context, Timer};
 use self::lease::Role;
 use self::nodes::NodeTable;
-pub use self::output::{ChangeReason, Chunk, ConsumerEvent, MissingSources};
+pub use self::output::{
+    Activity, ChangeReason, Chunk, ConsumerEvent, MissingSources, build_consumer_progress,
+};
 pub use self::settings::{ConsumerSettings, ConsumerSettingsError};
 use self::stream::{Stream, StreamState};
 use self::stream_table::StreamTable;
@@ -83,6 +85,16 @@ impl Consumer {
         })
     }
 
+    /// Sets the log nodes of the cluster, from `catalog`.
+    pub fn set_log_nodes(&mut self, catalog: &Catalog) {
+        let specs = catalog
+            .iter_nodes()
+            .filter(|spec| spec.role == NodeRole::LogNode && spec.state != NodeState::Removed);
+        self.context.log_nodes = specs.map(|spec| spec.id).collect();
+        self.context.connect_watched_nodes();
+        self.context.needs_sweep = true;
+    }
+
     /// Streams the timeline from `lsn`, replacing any earlier stream of it. `claim` fences the
     /// consumers with lower claims. `term` is that of the last applied chunk, or zero.
     ///
@@ -96,10 +108,17 @@ impl Consumer {
         for node in spec.membership.members {
             self.context.add_member(node);
         }
-        self.context.watch_shard(spec);
         let mut stream = Stream::new(spec, claim, lsn, term);
         stream.durable_lsn = durable_lsn;
         stream.review_sources(&mut self.context);
+        for node in self
+            .context
+            .announcing_nodes
+            .remove(&spec.id)
+            .unwrap_or_default()
+        {
+            stream.handle_notice(&mut self.context, node);
+        }
         self.streams.insert_stream(stream);
         self.context.needs_sweep = true;
     }
@@ -134,15 +153,20 @@ impl Consumer {
 
     /// Ends the timeline's stream and discards its queued chunks.
     pub fn remove_timeline(&mut self, timeline: TimelineId) {
-        if let Some(mut stream) = self.streams.remove_stream(timeline) {
-            let context = &mut self.context;
-            stream.set_state(context, StreamState::Paused);
-            for member in &stream.members {
-                context.remove_member(member.node);
-            }
-            context.chunks.retain(|chunk| chunk.timeline != timeline);
-            context.needs_sweep = true;
+        if self.has_stream(timeline) {
+            self.remove_stream(timeline);
+        } else if !self
+            .context
+            .activities
+            .contains(&Activity::Hibernated(timeline))
+        {
+            return;
         }
+        let context = &mut self.context;
+        context.chunks.retain(|chunk| chunk.timeline != timeline);
+        context
+            .activities
+            .retain(|&activity| activity != Activity::Hibernated(timeline));
     }
 
     /// Stops or continues delivery of one timeline, as backpressure. Queued chunks stay queued, and
@@ -239,6 +263,7 @@ impl Consumer {
         let context = &mut self.context;
         if context.now - self.last_step_time >= TICK_INTERVAL {
             self.last_step_time = context.now;
+            context.announcing_nodes.clear();
             self.needs_review |= context.nodes.check_timeouts(context.now, &context.settings);
             context.subscription_budget.stream_count = self.streams.as_slice().len();
             self.advance_sweep();
@@ -303,18 +328,16 @@ impl Consumer {
     /// LSN, and over those without a working source.
     pub fn iter_backlog(&self) -> impl Iterator<Item = (TimelineId, Option<Lsn>)> {
         let streams = self.streams.as_slice().iter();
-        streams
-            .filter(|stream| !stream.is_hibernating())
-            .filter_map(|stream| {
-                let commit_lsn = stream
-                    .iter_leases()
-                    .filter(|lease| self.context.is_responsive(lease.node))
-                    .map(|lease| lease.commit_lsn)
-                    .max();
-                commit_lsn
-                    .is_none_or(|lsn| lsn > stream.lsn)
-                    .then_some((stream.timeline, commit_lsn))
-            })
+        streams.filter_map(|stream| {
+            let commit_lsn = stream
+                .iter_leases()
+                .filter(|lease| self.context.is_responsive(lease.node))
+                .map(|lease| lease.commit_lsn)
+                .max();
+            commit_lsn
+                .is_none_or(|lsn| lsn > stream.lsn)
+                .then_some((stream.timeline, commit_lsn))
+        })
     }
 
     /// Iterates over the owned timelines of [`Self::iter_backlog`] that are neither paused nor fenced,
@@ -331,9 +354,11 @@ impl Consumer {
         self.missing_sources
     }
 
-    /// Returns whether the consumer has timelines and hears from no log node.
+    /// Returns whether the consumer has streams or watches, and hears from no log node.
     pub fn is_isolated(&self) -> bool {
-        !self.streams.as_slice().is_empty() && !self.context.nodes.has_responsive_node()
+        let context = &self.context;
+        let is_watching = !context.watched_shards.is_empty() && !context.log_nodes.is_empty();
+        (is_watching || !self.streams.as_slice().is_empty()) && !context.nodes.has_responsive_node()
     }
 
     /// Iterates over the added timelines.
@@ -344,6 +369,17 @@ impl Consumer {
     /// Returns the log nodes that ask for a checkpoint because of disk pressure.
     pub fn get_checkpoint_requesters(&self) -> &BTreeSet<NodeId> {
         &self.checkpoint_requesters
+    }
+
+    fn remove_stream(&mut self, timeline: TimelineId) {
+        if let Some(mut stream) = self.streams.remove_stream(timeline) {
+            let context = &mut self.context;
+            stream.set_state(context, StreamState::Paused);
+            for member in &stream.members {
+                context.remove_member(member.node);
+            }
+            context.needs_sweep = true;
+        }
     }
 
     /// Visits each stream once per report interval, a slice per step, unless all are idle and healthy.
@@ -357,7 +393,10 @@ impl Consumer {
             (self.sweep_index, self.sweep_start_time) =
                 (self.streams.as_slice().len(), context.now);
             // Otherwise shard moves would leave each page server connected to every log node.
-            (context.links).retain_nodes(|node| context.nodes.get_node(node).timeline_count > 0);
+            (context.links).retain_nodes(|node| {
+                context.nodes.get_node(node).timeline_count > 0
+                    || (!context.watched_shards.is_empty() && context.log_nodes.contains(&node))
+            });
         }
         let is_sweeping = self.sweep_index > 0 || self.sweep_start_time == context.now;
         // A removal moves the last stream down, so a descending sweep misses none.
@@ -415,10 +454,15 @@ impl Consumer {
         for (response, index) in responses.into_iter().zip(indexes) {
             match response {
                 Response::Heartbeat(heartbeat) => self.handle_heartbeat(id, &heartbeat),
+                Response::Reply {
+                    timeline,
+                    body: ReplyBody::Active,
+                } if index.is_none() => self.handle_wake_up(id, timeline),
                 Response::Reply { body, .. } => byte_count += self.handle_reply(id, index, body),
                 _ => {}
             }
         }
+        self.remove_hibernating_streams();
         let context = &mut self.context;
         let lag_timeout = context.get_lag_timeout();
         let node = context.nodes.get_node_mut(id);
@@ -455,7 +499,7 @@ impl Consumer {
             (Some(stream), ReplyBody::Data(message)) => {
                 stream.handle_data(&mut self.context, node, message)
             }
-            (Some(stream), ReplyBody::Active) => stream.end_hibernation(&mut self.context),
+            (Some(stream), ReplyBody::Active) => stream.handle_notice(&mut self.context, node),
             (Some(stream), ReplyBody::Refused(refused)) => {
                 if let RequestTag::Stream(epoch) = refused.tag {
                     stream.handle_refusal(&mut self.context, node, epoch, refused.refusal);

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use walbroker_core::progress::Progress;
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
 /// Committed bytes at `lsn`, contiguous with the timeline's previous chunk. `data` is not empty,
@@ -16,6 +17,18 @@ pub struct Chunk {
     /// The consumer's current claim, and the counter of the lease that `source` holds.
     pub epoch: StreamEpoch,
     pub data: Bytes,
+}
+
+/// A change in which timelines of a watched shard need a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// The timeline has no stream, and has or is about to get bytes beyond its checkpoint. The caller
+    /// adds it. It may repeat, and may name a timeline that is not yet in the caller's catalog.
+    Woken(TimelineId),
+    /// The timeline's stream has ended, because all its bytes are delivered and checkpointed.
+    Hibernated(TimelineId),
+    /// A broker's client waits for the progress of a timeline without a stream. Only drivers yield it.
+    Queried(TimelineId),
 }
 
 /// The timelines that lack a source, as of the last review of all of them. Paused ones do not count.
@@ -84,4 +97,15 @@ pub enum ConsumerEvent {
         timeline: TimelineId,
         epoch: StreamEpoch,
     },
+}
+
+/// Returns the report of a consumer that has applied the log below `lsn`.
+pub fn build_consumer_progress(lsn: Lsn, term: Term, durable_lsn: Lsn) -> Progress {
+    Progress {
+        flush_lsn: lsn,
+        commit_lsn: lsn,
+        page_durable_lsn: durable_lsn,
+        term,
+        ..Progress::default()
+    }
 }

@@ -13,7 +13,7 @@ use walbroker_core::{
 use super::context::{Context, Timer};
 use super::failover::Outage;
 use super::lease::{Lease, Role};
-use super::{ChangeReason, Chunk, ConsumerEvent};
+use super::{ChangeReason, Chunk, ConsumerEvent, build_consumer_progress};
 
 /// A higher counter is false, and would exhaust the counter that all timelines share. It expires.
 const MAX_ADOPTED_COUNTER: u64 = 1 << 63;
@@ -116,13 +116,7 @@ impl Stream {
     }
 
     pub(super) fn get_progress(&self) -> Progress {
-        Progress {
-            flush_lsn: self.lsn,
-            commit_lsn: self.lsn,
-            page_durable_lsn: self.durable_lsn,
-            term: self.term,
-            ..Progress::default()
-        }
+        build_consumer_progress(self.lsn, self.term, self.durable_lsn)
     }
 
     pub(super) fn iter_leases(&self) -> impl Iterator<Item = &Lease> {

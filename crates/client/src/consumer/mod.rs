@@ -13,9 +13,10 @@ use tokio::sync::watch;
 use tokio::time::Sleep;
 use walbroker_catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use walbroker_client_core::consumer::{
-    Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError, MissingSources,
+    Activity, Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError,
+    MissingSources, build_consumer_progress,
 };
-use walbroker_core::{Lsn, NodeId, Term, TimelineId};
+use walbroker_core::{Lsn, NodeId, ShardId, Term, TimelineId};
 use walbroker_proto::{Transport, TransportError};
 
 #[cfg(feature = "clap")]
@@ -41,6 +42,8 @@ pub struct ConsumerBatch {
     pub chunks: Vec<Chunk>,
     /// Includes the source change of every new lease in `chunks`.
     pub events: Vec<ConsumerEvent>,
+    /// They follow `chunks`. Empty unless the consumer watches a shard, as a page server does.
+    pub activities: Vec<Activity>,
 }
 
 /// Delivers each committed byte of its timelines once, in log order, and reports to the log nodes
@@ -83,6 +86,8 @@ pub struct LogConsumer {
     catalog: watch::Receiver<Arc<Catalog>>,
     /// The catalog version whose memberships `consumer` has.
     applied_catalog: Arc<Catalog>,
+    /// The queries for the next batch. `None` until a shard is watched.
+    queries: Option<Vec<TimelineId>>,
     clock: Clock,
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -105,9 +110,12 @@ impl LogConsumer {
         };
         let mut sessions = SessionPool::new(transport.clone(), catalog.clone(), options);
         sessions.set_batch_interval(DEFAULT_BATCH_INTERVAL);
+        let mut consumer = Consumer::new(settings)?;
+        consumer.set_log_nodes(&applied_catalog);
         Ok(Self {
             node,
-            consumer: Consumer::new(settings)?,
+            consumer,
+            queries: None,
             progress: ProgressClient::start(&transport, broker_addresses, participant)?,
             sessions,
             catalog,
@@ -134,9 +142,42 @@ impl LogConsumer {
 
     /// Continues the timeline's stream under another claim: see [`Consumer::change_claim`].
     pub fn change_claim(&mut self, spec: &TimelineSpec, claim: u64) {
-        self.copy_consumer_version(spec.id);
-        self.consumer.change_claim(spec, claim);
-        self.register_timeline(spec);
+        if self.has_stream(spec.id) {
+            self.copy_consumer_version(spec.id);
+            self.consumer.change_claim(spec, claim);
+            self.register_timeline(spec);
+        }
+    }
+
+    /// For page servers: see [`Consumer::watch_shard`].
+    #[doc(hidden)]
+    pub fn watch_shard(&mut self, shard: ShardId) {
+        self.queries.get_or_insert_default();
+        self.consumer.watch_shard(shard);
+    }
+
+    /// For page servers: see [`Consumer::unwatch_shard`].
+    #[doc(hidden)]
+    pub fn unwatch_shard(&mut self, shard: ShardId) {
+        self.consumer.unwatch_shard(shard);
+    }
+
+    /// Answers [`Activity::Queried`] with the applied `lsn`, its `term` and the checkpoint's position.
+    #[doc(hidden)]
+    pub fn publish_idle_progress(
+        &self,
+        spec: &TimelineSpec,
+        lsn: Lsn,
+        term: Term,
+        durable_lsn: Lsn,
+    ) {
+        let progress = build_consumer_progress(lsn, term, durable_lsn);
+        self.progress.answer_query(spec, progress);
+    }
+
+    /// Returns whether the timeline was added, and has neither been removed nor hibernated.
+    pub fn has_stream(&self, timeline: TimelineId) -> bool {
+        self.consumer.has_stream(timeline)
     }
 
     fn copy_consumer_version(&mut self, timeline: TimelineId) {
@@ -206,7 +247,7 @@ impl LogConsumer {
         self.consumer.get_missing_sources()
     }
 
-    /// Returns whether the consumer has timelines and hears from no log node.
+    /// Returns whether the consumer has streams or watches, and hears from no log node.
     pub fn is_isolated(&self) -> bool {
         self.consumer.is_isolated()
     }
@@ -227,7 +268,7 @@ impl LogConsumer {
         self.progress.publish_load(load);
     }
 
-    /// Waits for chunks or events. Cancel-safe.
+    /// Waits for chunks, events or activities. Cancel-safe.
     pub async fn next_batch(&mut self) -> ConsumerBatch {
         loop {
             self.sessions.execute_commands(self.consumer.links_mut());
@@ -238,8 +279,10 @@ impl LogConsumer {
             let batch = ConsumerBatch {
                 chunks: self.consumer.take_chunks(),
                 events: self.consumer.take_events(),
+                activities: self.take_activities(),
             };
-            if !batch.chunks.is_empty() || !batch.events.is_empty() {
+            if !(batch.chunks.is_empty() && batch.events.is_empty() && batch.activities.is_empty())
+            {
                 return batch;
             }
             let deadline = self.clock.to_deadline(self.consumer.get_next_deadline());
@@ -253,6 +296,18 @@ impl LogConsumer {
                 () = self.sessions.wait_for_events() => self.drain_link_events(),
             }
         }
+    }
+
+    fn take_activities(&mut self) -> Vec<Activity> {
+        let mut activities = self.consumer.take_activities();
+        for activity in &activities {
+            if let Activity::Hibernated(timeline) = *activity {
+                self.progress.unregister_timeline(timeline);
+            }
+        }
+        let queries = self.queries.iter_mut().flat_map(std::mem::take);
+        activities.extend(queries.map(Activity::Queried));
+        activities
     }
 
     /// No credit is sent meanwhile, so the stream windows bound the resulting batch.
@@ -284,7 +339,11 @@ impl LogConsumer {
                 self.consumer.update_membership(spec.id, &spec.membership);
                 self.progress.replay_reports(spec.id);
             }
+            self.consumer.set_log_nodes(&catalog);
             self.applied_catalog = catalog;
+        }
+        if let Some(queries) = &mut self.queries {
+            queries.extend(self.progress.take_queries());
         }
         if let Some(Updates { reports, .. }) = self.progress.try_next_updates() {
             self.consumer

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use walbroker_catalog::TimelineSpec;
-use walbroker_client_core::consumer::{Consumer, ConsumerEvent};
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_client_core::consumer::{Activity, Consumer, ConsumerEvent};
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_core::protocol::RequestBody;
 use walbroker_core::{Generation, Instant, Lsn, ShardId, TimelineId};
@@ -27,6 +27,8 @@ pub(crate) struct PageServerProcess {
     pub(crate) consumer: Consumer,
     shards: ShardTable<Manifest>,
     streams: BTreeMap<TimelineId, AppliedLog>,
+    /// What a stream reports again when its timeline wakes.
+    durable_lsns: BTreeMap<TimelineId, Lsn>,
     /// A task starts once its shard has a timeline, because most simulated shards never get one.
     queued_tasks: BTreeMap<ShardId, (TaskId, StoreTask<Manifest>)>,
     /// The task that holds each claim, and the last manifest that it has tried to create.
@@ -45,10 +47,7 @@ impl PageServerProcess {
             boot_count: 0,
         };
         let catalog = read_catalog(environment);
-        let mut consumer = Consumer::new(settings).expect("consumer settings");
-        if environment.world.settings.has_hibernation() {
-            consumer.permit_hibernation();
-        }
+        let consumer = Consumer::new(settings).expect("consumer settings");
         let mut process = Self {
             consumer,
             shards: ShardTable::new(ShardSettings {
@@ -67,6 +66,7 @@ impl PageServerProcess {
                 },
             }),
             streams: BTreeMap::new(),
+            durable_lsns: BTreeMap::new(),
             queued_tasks: BTreeMap::new(),
             writers: BTreeMap::new(),
             shard_tick_time: environment.now,
@@ -93,6 +93,7 @@ impl PageServerProcess {
 
     fn apply_catalog(&mut self, now: Instant) {
         let catalog = &*self.catalog.current;
+        self.consumer.set_log_nodes(catalog);
         self.shards.handle_catalog(now, Arc::new(catalog.clone()));
         for spec in self
             .streams
@@ -237,6 +238,11 @@ impl PageServerProcess {
                             false => "follower.restarted",
                         });
                 }
+                if let ConsumerSpec::Shard(shard) = spec.consumer
+                    && environment.world.settings.has_hibernation()
+                {
+                    self.consumer.watch_shard(shard);
+                }
                 self.consumer.add_timeline(&spec, claim, lsn, term);
                 self.register_timeline(&spec);
             }
@@ -269,6 +275,8 @@ impl PageServerProcess {
                 environment
                     .world
                     .check_durable_lsn(timeline, lsn, is_follower);
+                let durable_lsn = self.durable_lsns.entry(timeline).or_default();
+                *durable_lsn = lsn.max(*durable_lsn);
                 self.consumer.report_durable(timeline, lsn);
             }
             ShardCommand::RefreshCatalog => self.catalog.needs_refresh = true,
@@ -290,12 +298,31 @@ impl PageServerProcess {
     }
 
     fn register_timeline(&mut self, spec: &TimelineSpec) {
-        match self.consumer.is_follower(spec.id) {
+        match self.consumer.is_follower(spec.id) || !self.consumer.has_stream(spec.id) {
             true => self.progress.unregister_timeline(spec.id),
             false => self
                 .progress
                 .state
                 .register_timeline(spec.id, Some(spec.tenant)),
+        }
+    }
+
+    fn handle_activity(&mut self, activity: Activity) {
+        match activity {
+            Activity::Woken(timeline) if !self.consumer.has_stream(timeline) => {
+                let spec = self.catalog.current.get_timeline(timeline);
+                let (Some(stream), Some(spec)) = (self.streams.get(&timeline), spec) else {
+                    return;
+                };
+                self.consumer
+                    .add_timeline(&spec, stream.epoch.claim, stream.lsn, stream.term);
+                self.register_timeline(&spec);
+                if let Some(&lsn) = self.durable_lsns.get(&timeline) {
+                    self.consumer.report_durable(timeline, lsn);
+                }
+            }
+            Activity::Hibernated(timeline) => self.progress.unregister_timeline(timeline),
+            _ => {}
         }
     }
 
@@ -329,6 +356,9 @@ impl PageServerProcess {
                 .expect("P3: a chunk of a removed timeline");
             stream.check_chunk(environment.world, &chunk);
             self.shards.apply_chunk(&chunk);
+        }
+        for activity in self.consumer.take_activities() {
+            self.handle_activity(activity);
         }
         for report in self.progress.take_reports(environment) {
             self.consumer.handle_report(&report);

@@ -133,7 +133,7 @@ fn count_wake_ups() -> u64 {
 }
 
 fn count_source_changes(simulation: &Simulation) -> u64 {
-    ["Disconnected", "Silent", "Refused", "Resumed"]
+    ["Initial", "Disconnected", "Silent", "Refused", "Resumed"]
         .iter()
         .map(|reason| simulation.get_count(&format!("source.{reason}")))
         .sum()

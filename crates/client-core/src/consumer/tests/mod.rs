@@ -3,6 +3,7 @@ mod failover;
 mod fencing;
 mod fixture;
 mod hedges;
+mod hibernation;
 mod slow_sources;
 mod unreadable_range;
 
