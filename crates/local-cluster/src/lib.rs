@@ -17,6 +17,7 @@ mod http;
 mod node;
 mod ports;
 mod process;
+mod profile;
 mod runtime_root;
 mod settings;
 
@@ -31,18 +32,19 @@ use anyhow::{Context, ensure};
 use tokio::time::{Instant, timeout, timeout_at};
 use walbroker_catalog::NodeState;
 use walbroker_client::{Client, ClientSettings};
-use walbroker_core::NodeId;
+use walbroker_core::{FormatLevel, NodeId};
 use walbroker_proto::{CertificateAuthority, Identity, TransportSettings};
 use walbroker_remote_store::{
     CatalogClient, CatalogScope, RemoteStore, StoreSettings, initialize_cluster,
     make_directory_private,
 };
-use walbroker_service::{PROFILE_FILE_NAME, Profile};
+use walbroker_service::PROFILE_FILE_NAME;
 
 pub use http::fetch_text;
 pub use node::{LocalNode, NodeName, UnplannedExit, set_store_credentials};
 pub use ports::PortAllocator;
 pub use process::{ChildProcess, ResourceUsage, bind_to_supervisor};
+pub use profile::require_replaced_store;
 use runtime_root::RuntimeRoot;
 pub use rustix::process::Signal;
 pub use settings::{ClusterSettings, compute_shared_cache_bytes};
@@ -65,6 +67,7 @@ pub struct LocalCluster {
     ports: PortAllocator,
     runtime_root: RuntimeRoot,
     directory_lock: File,
+    format_level: FormatLevel,
 }
 
 impl LocalCluster {
@@ -109,6 +112,7 @@ impl LocalCluster {
             runtime_root: RuntimeRoot::create()
                 .context("cannot create a runtime directory in /dev/shm")?,
             directory_lock,
+            format_level: FormatLevel::LATEST,
             settings,
         };
         let store = RemoteStore::open(&cluster.get_store_settings())?;
@@ -118,7 +122,9 @@ impl LocalCluster {
             store.adopt_with_disks().await?;
         }
         cluster.add_initial_nodes()?;
-        cluster.write_profile()?;
+        let catalog = store.load_catalog(CatalogScope::Fleet).await?;
+        cluster.format_level = catalog.get_format_level();
+        cluster.write_profile(catalog.get_cluster_id())?;
         Ok(cluster)
     }
 
@@ -142,23 +148,10 @@ impl LocalCluster {
         Ok(())
     }
 
-    fn write_profile(&self) -> anyhow::Result<()> {
-        let store = self.get_store_settings();
-        let profile = Profile {
-            // With the store, --offline works while the nodes are stopped.
-            nodes: Vec::new(),
-            store: store.store,
-            store_endpoint: store.store_endpoint,
-            broker: self.get_broker_addresses(),
-            gateway: self.get_gateway_addresses(),
-            tls_directory: self
-                .create_transport_settings(Identity::Admin)?
-                .tls_directory,
-        };
-        Ok(fs::write(
-            self.get_profile_path(),
-            toml::to_string(&profile)?,
-        )?)
+    /// Returns whether release 0.5.0 could resume the cluster when it was created. The files in its
+    /// directory must then have no key that this release refuses.
+    pub fn permits_rollback(&self) -> bool {
+        self.format_level < FormatLevel::TAGGED
     }
 
     /// Adds a stopped node.
@@ -228,8 +221,7 @@ impl LocalCluster {
 
     /// Returns the settings with which a client reaches the object store.
     pub fn get_store_settings(&self) -> StoreSettings {
-        let get_default = || StoreSettings::from_directory(self.settings.directory.join("store"));
-        self.settings.store.clone().unwrap_or_else(get_default)
+        self.settings.get_store_settings()
     }
 
     /// Returns the listen address of each broker.

@@ -59,6 +59,12 @@ impl ClusterSettings {
         }
     }
 
+    /// Returns `store`, or the default.
+    pub fn get_store_settings(&self) -> StoreSettings {
+        let get_default = || StoreSettings::from_directory(self.directory.join("store"));
+        self.store.clone().unwrap_or_else(get_default)
+    }
+
     pub(super) fn validate_counts(&self) -> anyhow::Result<()> {
         let limit = super::FIRST_PAGE_SERVER_ID - 1;
         for (name, count, minimum) in [

@@ -40,7 +40,9 @@ pub use memory::{
 };
 pub use metrics::add_metric;
 pub use node_server::NodeServer;
-pub use profile::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};
+pub use profile::{
+    DEFAULT_CLUSTER_DIRECTORY, ORIGIN_FILE_NAME, PROFILE_FILE_NAME, Profile, ProfileOrigin,
+};
 pub use settings::{FleetSettings, NodeSettings, parse_address};
 pub use shutdown::listen_for_shutdown;
 pub use store_guard::{LocalHistory, ObjectVerifier, StoreGuard};

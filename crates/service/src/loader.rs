@@ -12,7 +12,9 @@ use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
 use crate::ambiguity::{Ambiguity, check_argument};
-use crate::{DEFAULT_CLUSTER_DIRECTORY, PROFILE_FILE_NAME, Profile};
+use crate::{
+    DEFAULT_CLUSTER_DIRECTORY, ORIGIN_FILE_NAME, PROFILE_FILE_NAME, Profile, ProfileOrigin,
+};
 
 /// The id of the argument that names the file. It marks a command as a node.
 const CONFIG_ID: &str = "config";
@@ -34,6 +36,10 @@ pub enum SettingsError {
         "no cluster is selected: pass --nodes, --store or --profile, or run `walbroker cluster up` in this directory"
     )]
     NoCluster,
+    #[error(
+        "{directory} was copied or moved from {origin}, and its profile leads to the cluster there: run `walbroker cluster up --directory {directory}` first"
+    )]
+    CopiedCluster { directory: PathBuf, origin: PathBuf },
     #[error("cannot read settings from {path}")]
     Read {
         path: PathBuf,
@@ -248,6 +254,7 @@ fn read_entries(
         }
         _ => return Ok(None),
     };
+    require_original_directory(&path)?;
     let mut table =
         Table::try_from(read_file::<Profile>(&path)?).expect("the profile was parsed from TOML");
     // Nodes take precedence over a store, but a profile must not override a flag.
@@ -259,6 +266,21 @@ fn read_entries(
     }
     table.retain(|key, _| iter_settings(command).any(|(name, _)| name == key));
     Ok(Some((path, table)))
+}
+
+/// Fails if `profile` is in a copy of a local cluster's directory that has not been started.
+fn require_original_directory(profile: &Path) -> Result<(), SettingsError> {
+    let path = profile.with_file_name(ORIGIN_FILE_NAME);
+    let (true, Ok(mut directory)) = (profile.ends_with(PROFILE_FILE_NAME), path.canonicalize())
+    else {
+        return Ok(());
+    };
+    directory.pop();
+    let origin = read_file::<ProfileOrigin>(&path)?.directory;
+    if origin != directory {
+        return Err(SettingsError::CopiedCluster { directory, origin });
+    }
+    Ok(())
 }
 
 fn read_file<T: DeserializeOwned>(path: &Path) -> Result<T, SettingsError> {

@@ -3,12 +3,25 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Deserializer, Serialize};
+use walbroker_core::ClusterId;
 
 /// The default directory of a local cluster, relative to the working directory.
 pub const DEFAULT_CLUSTER_DIRECTORY: &str = "walbroker-data";
 
 /// The name of the [`Profile`] in a local cluster's directory.
 pub const PROFILE_FILE_NAME: &str = "client.toml";
+
+/// The name of the [`ProfileOrigin`] in a local cluster's directory.
+pub const ORIGIN_FILE_NAME: &str = "origin.toml";
+
+/// Where a local cluster has written the profile beside it. In a copy of that directory, the profile
+/// leads to the original cluster. It is a file of its own because release 0.5.0 refuses unknown keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProfileOrigin {
+    /// A canonical path.
+    pub directory: PathBuf,
+    pub cluster: ClusterId,
+}
 
 /// Values for the flags of the same names. A command ignores those that it does not have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use walbroker_local_cluster::{
-    ClusterSettings, LocalCluster, NodeName, compute_shared_cache_bytes,
+    ClusterSettings, LocalCluster, NodeName, compute_shared_cache_bytes, require_replaced_store,
 };
 use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
 use walbroker_service::{DEFAULT_CLUSTER_DIRECTORY, listen_for_shutdown};
@@ -112,8 +112,12 @@ impl Layout {
     }
 
     /// Completes the flags from `saved` and then from `settings`, and copies them to `settings`.
-    /// Refuses a change that would leave existing data without its node or its store.
-    fn resolve_flags(&mut self, saved: Self, settings: &mut ClusterSettings) -> anyhow::Result<()> {
+    /// Refuses a change that would leave existing data without its node.
+    fn resolve_flags(
+        &mut self,
+        saved: &Self,
+        settings: &mut ClusterSettings,
+    ) -> anyhow::Result<()> {
         for (flag, saved_count, count) in [
             (
                 &mut self.log_nodes,
@@ -137,7 +141,9 @@ impl Layout {
         }
         self.tls |= saved.tls;
         self.store = self.store.take().or(saved.store.clone());
-        self.store_endpoint = self.store_endpoint.take().or(saved.store_endpoint);
+        if self.store == saved.store {
+            self.store_endpoint = self.store_endpoint.take().or(saved.store_endpoint.clone());
+        }
         if let (Some(log_nodes), Some(page_servers), Some(racks)) =
             (saved.log_nodes, saved.page_servers, saved.racks)
         {
@@ -153,18 +159,19 @@ impl Layout {
                 settings.rack_count == racks,
                 "--racks differs from the cluster's {racks}"
             );
-            ensure!(
-                self.store == saved.store,
-                "--store differs from the store in which the cluster was created"
-            );
         }
         settings.use_tls = self.tls;
-        settings.store = self.store.is_some().then(|| StoreSettings {
+        settings.store = self.to_store_settings();
+        Ok(())
+    }
+
+    /// Returns `None` for the default store.
+    fn to_store_settings(&self) -> Option<StoreSettings> {
+        self.store.is_some().then(|| StoreSettings {
             store: self.store.clone(),
             store_endpoint: self.store_endpoint.clone(),
             ..StoreSettings::default()
-        });
-        Ok(())
+        })
     }
 }
 
@@ -197,7 +204,16 @@ async fn run_local_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
     };
     arguments
         .layout
-        .resolve_flags(saved_layout, &mut settings)?;
+        .resolve_flags(&saved_layout, &mut settings)?;
+    if saved_layout.log_nodes.is_some() && arguments.layout.store != saved_layout.store {
+        let previous = ClusterSettings {
+            store: saved_layout.to_store_settings(),
+            ..settings.clone()
+        };
+        let [previous, store] = [&previous, &settings].map(ClusterSettings::get_store_settings);
+        (require_replaced_store(&settings.directory, &previous, &store).await)
+            .context("--store differs from the cluster's store")?;
+    }
     share_default_cache(&mut settings);
     let Some(cluster) = shutdown
         .run_until_cancelled(LocalCluster::create(settings))
@@ -206,6 +222,9 @@ async fn run_local_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
         return Ok(());
     };
     let mut cluster = cluster?;
+    if cluster.permits_rollback() {
+        arguments.layout.gateways = None;
+    }
     arguments.layout.write_file(&layout_path)?;
     shutdown
         .run_until_cancelled(supervise_nodes(&mut cluster, arguments.output))

@@ -5,8 +5,12 @@ use std::path::Path;
 use std::process::Stdio;
 
 use rustix::process::{Pid, kill_process};
+use walbroker_catalog::Batch;
+use walbroker_core::{CatalogVersion, FormatLevel};
 use walbroker_harness::faults::disk::snapshot_directory;
 use walbroker_local_cluster::{ChildProcess, Signal, compute_shared_cache_bytes};
+use walbroker_remote_store::encode_batch;
+use walbroker_remote_store::keys::format_batch_key;
 
 use crate::support::{
     TIMEOUT, acquire_cluster_permit, build_command, expect_failure, expect_success, wait_until,
@@ -106,6 +110,10 @@ async fn cluster_resumes_in_a_renamed_directory_and_in_a_copy_of_it() {
             2 => snapshot_directory(&paths[1], path).unwrap(),
             _ => {}
         }
+        if index > 0 {
+            let command = build_command(path, &["timeline", "list", "--offline"]);
+            expect_failure(command, "was copied or moved from").await;
+        }
         let (mut supervisor, _) = start_cluster(path, &["--page-servers=0"]);
         let run_command = async |arguments: &[&str], input: &[u8]| {
             let mut command = build_command(path, arguments);
@@ -164,5 +172,67 @@ async fn cluster_resumes_without_its_removed_nodes() {
         .await;
         supervisor.send_signal(Signal::INT).unwrap();
         assert!(supervisor.wait_for_exit().await.unwrap().success());
+    }
+}
+
+async fn stop_cluster(mut supervisor: ChildProcess) {
+    supervisor.send_signal(Signal::INT).unwrap();
+    assert!(supervisor.wait_for_exit().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn cluster_resumes_only_on_the_store_that_has_replaced_its_own() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let run_command = async |arguments: &[&str]| {
+        String::from_utf8(expect_success(build_command(path, arguments), b"").await).unwrap()
+    };
+    let expect_refusal = async |flag, message| {
+        expect_failure(build_command(path, &["cluster", "up", flag]), message).await
+    };
+    let (supervisor, _) = start_cluster(path, &["--store=old"]);
+    let output = run_command(&["timeline", "create"]).await;
+    run_command(&["page", "write", output.trim(), "0", "first"]).await;
+    stop_cluster(supervisor).await;
+
+    snapshot_directory(&path.join("old"), &path.join("new")).unwrap();
+    expect_refusal("--store=new", "it is a copy").await;
+    run_command(&["cluster", "init", "--store=other"]).await;
+    expect_refusal("--store=other", "has not retired").await;
+    run_command(&["store", "adopt", "--store=new", "--from=old"]).await;
+    expect_refusal("--store=other", "it belongs to cluster").await;
+    for flags in [&["--store=new"][..], &[]] {
+        let (supervisor, _) = start_cluster(path, flags);
+        let page =
+            run_command(&["page", "get", output.trim(), "0", "--raw", "--timeout=90s"]).await;
+        assert_eq!(page.trim_end_matches('\0'), "first");
+        stop_cluster(supervisor).await;
+    }
+}
+
+#[tokio::test]
+async fn directory_has_no_key_that_the_previous_release_refuses_until_the_format_gate() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let batch = Batch {
+        format_level: FormatLevel::POSITIONAL,
+        cluster: 1.into(),
+        version: CatalogVersion(1),
+        id: Some(1.into()),
+        ..Batch::default()
+    };
+    let batch_path = path.join("store").join(format_batch_key(batch.version));
+    std::fs::create_dir_all(batch_path.parent().unwrap()).unwrap();
+    std::fs::write(batch_path, encode_batch(&batch)).unwrap();
+    for is_upgraded in [false, true] {
+        let (supervisor, _) = start_cluster(path, &["--store=store"]);
+        for name in ["cluster.toml", "client.toml"] {
+            let text = std::fs::read_to_string(path.join("walbroker-data").join(name)).unwrap();
+            assert_eq!(text.contains("\ngateway"), is_upgraded, "{text}");
+        }
+        expect_success(build_command(path, &["cluster", "upgrade"]), b"").await;
+        stop_cluster(supervisor).await;
     }
 }
