@@ -248,6 +248,8 @@ pub struct DiskUsage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct NodeStatistics {
     pub load: NodeLoad,
+    /// The part of `load.timeline_count` that hibernates.
+    pub hibernating_count: u32,
     /// Verified replicas that are behind a known commit.
     pub lagging_count: u32,
     pub retained_bytes: u64,

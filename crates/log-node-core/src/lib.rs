@@ -55,7 +55,7 @@ pub use self::load::admission::TenantLimits;
 use self::replica::Replica;
 use self::replica_table::ReplicaTable;
 use self::replication::catch_up::Priority;
-pub use self::settings::{LogNodeSettings, SettingsError};
+pub use self::settings::{DEFAULT_HIBERNATION_DELAY, LogNodeSettings, SettingsError};
 pub use self::streaming::read_ahead::{Block, ReadAhead};
 use self::streaming::read_queue::PendingRead;
 use self::sweep::Sweep;

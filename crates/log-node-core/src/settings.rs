@@ -10,6 +10,9 @@ use walbroker_core::timeouts::{
 };
 use walbroker_core::{Generation, NodeId};
 
+/// A page server's checkpoint, which a replica awaits too, takes up to this long by default.
+pub const DEFAULT_HIBERNATION_DELAY: Duration = Duration::from_secs(30);
+
 /// A setting is out of range, or cannot meet a promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -38,9 +41,7 @@ pub struct LogNodeSettings {
     pub max_upload_count: usize,
     pub max_session_count: usize,
     /// How long a replica must be without a client's request before it hibernates, and then costs
-    /// nothing in a failure. It is off by default, because the broker's health and views take a
-    /// timeline without reports for one without replicas. Turn it on once they know of hibernation.
-    /// See `journal/hibernation.md`.
+    /// nothing in a failure. `None` keeps every replica awake, as the old formats do.
     pub hibernation_delay: Option<Duration>,
 }
 
@@ -57,7 +58,7 @@ impl Default for LogNodeSettings {
             transfer_bytes: 32 << 20,
             max_upload_count: 256,
             max_session_count: 16_384,
-            hibernation_delay: None,
+            hibernation_delay: Some(DEFAULT_HIBERNATION_DELAY),
         }
     }
 }

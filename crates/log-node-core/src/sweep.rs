@@ -90,6 +90,7 @@ impl LogNode {
         };
         NodeStatistics {
             load,
+            hibernating_count: self.hibernating.get_count() as u32,
             retained_bytes: self.replicas.get_retained_bytes()
                 + self.hibernating.get_retained_bytes(),
             ..self.sweep.statistics

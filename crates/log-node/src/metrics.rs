@@ -15,10 +15,20 @@ type Gauge = prometheus_client::metrics::gauge::Gauge<f64, AtomicU64>;
 type GaugeDefinition = (&'static str, &'static str, fn(&NodeStatistics) -> f64);
 
 const UNVERIFIED_GAUGE: &str = "unverified_replicas";
-const GAUGES: [GaugeDefinition; 9] = [
+const GAUGES: [GaugeDefinition; 11] = [
     ("replicas", "Replicas on the node", |statistics| {
         statistics.load.timeline_count.into()
     }),
+    (
+        "awake_replicas",
+        "Replicas that do not hibernate",
+        |statistics| (statistics.load.timeline_count - statistics.hibernating_count).into(),
+    ),
+    (
+        "hibernating_replicas",
+        "Idle replicas, which have no stream or report",
+        |statistics| statistics.hibernating_count.into(),
+    ),
     (
         "streams",
         "Timelines that the node streams to a page server",

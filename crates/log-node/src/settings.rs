@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use humantime::Duration;
 use walbroker_catalog::fleet::{MoveLimits, ReplacementSettings};
-use walbroker_log_node_core::{LogNodeSettings as CoreSettings, TenantLimits, TrustedTenants};
+use walbroker_log_node_core::{
+    DEFAULT_HIBERNATION_DELAY, LogNodeSettings as CoreSettings, TenantLimits, TrustedTenants,
+};
 use walbroker_remote_store::StoreSettings;
 use walbroker_remote_store::get_max_request_count;
 use walbroker_service::{FleetSettings, NodeSettings};
@@ -64,6 +66,9 @@ pub struct LogNodeSettings {
     /// How long one write may take before the node releases its streams and leases
     #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().disk_stall_timeout.into())]
     pub disk_stall_timeout: Duration,
+    /// How long a replica must be without a client's request before it hibernates
+    #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_HIBERNATION_DELAY.into())]
+    pub hibernation_delay: Duration,
     /// How long another log node may be dead before the fleet replaces its replicas
     #[arg(long, value_name = "DURATION", default_value_t = ReplacementSettings::default().timeout.into(), value_parser = parse_replacement_timeout)]
     pub replacement_timeout: Duration,
@@ -88,6 +93,7 @@ impl LogNodeSettings {
             upload_stall_timeout: *self.upload_stall_timeout,
             tail_recovery_timeout: *self.tail_recovery_timeout,
             disk_stall_timeout: *self.disk_stall_timeout,
+            hibernation_delay: Some(*self.hibernation_delay),
             timeline_retention_bytes: self.timeline_retention.as_u64(),
             max_upload_count: (defaults.max_upload_count)
                 .min(get_max_request_count().div_ceil(REQUESTS_PER_UPLOAD)),

@@ -52,7 +52,10 @@ impl Default for SimulationSettings {
             disk_budget_bytes: 1 << 30,
             checkpoint_interval: Duration::from_secs(1),
             page_memory_bytes: None,
-            log_node: LogNodeSettings::default(),
+            log_node: LogNodeSettings {
+                hibernation_delay: None,
+                ..LogNodeSettings::default()
+            },
             trusts_tenants: false,
             // Low enough that a standby sends both copies and notices.
             consumer: ConsumerSettings {

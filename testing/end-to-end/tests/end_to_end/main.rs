@@ -22,6 +22,7 @@ mod gateway;
 mod guide;
 pub mod guide_code;
 mod health;
+mod hibernation;
 mod issue_list;
 mod log_bench;
 mod log_client;

@@ -22,11 +22,13 @@ pub(crate) struct ShardWatches {
 }
 
 impl ShardWatches {
+    /// A repeated watch receives the list again, because its page server may have reloaded the shard.
     pub(crate) fn add_watch(&mut self, session: SessionId, shard: ShardId) {
-        let sessions = self.sessions.entry(shard).or_default();
-        if !sessions.contains(&session) {
-            sessions.push(session);
-            self.new_watches.entry(shard).or_default().push(session);
+        for watches in [&mut self.sessions, &mut self.new_watches] {
+            let sessions = watches.entry(shard).or_default();
+            if !sessions.contains(&session) {
+                sessions.push(session);
+            }
         }
     }
 
