@@ -83,8 +83,6 @@ pub const LOST_DISK_DELAY: Duration = millis(10_000);
 
 /// How long a server that starts to replay a shard waits for the checkpoint that it has requested.
 pub const HANDOVER_CHECKPOINT_TIMEOUT: Duration = millis(2000);
-/// How long a log node accepts a replaced owner, which in version 0.3.0 keeps its claim until its successor has one.
-pub const HANDOVER_TIMEOUT: Duration = millis(15_000);
 /// The limit on a graceful shutdown, within the 30 s that Kubernetes allows by default.
 pub const PAGE_SERVER_DRAIN_TIMEOUT: Duration = millis(25_000);
 

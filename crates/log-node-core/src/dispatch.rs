@@ -9,7 +9,6 @@ use walbroker_core::protocol::{
     Candidacy, Hello, Refusal, Refused, ReplyBody, Request, RequestBody, RequestTag, Response,
     STREAM_WINDOW_BYTES, SessionError, SessionRole,
 };
-use walbroker_core::timeouts::HANDOVER_TIMEOUT;
 use walbroker_core::{Instant, NodeId, TimelineId};
 
 use super::authorization::{authorize_request, is_follower_request, is_visible};
@@ -180,10 +179,6 @@ impl LogNode {
             }
             let (context, tag) = (&mut self.context, body.get_tag());
             let result = self.replicas.update_at(index, |replica| {
-                let is_former_owner = |node| {
-                    let move_time = self.former_owners.get(&(replica.spec.consumer, node));
-                    move_time.is_some_and(|&move_time| now - move_time < HANDOVER_TIMEOUT)
-                };
                 let is_page_server = |node| {
                     let spec = self
                         .applied_catalog
@@ -191,10 +186,8 @@ impl LogNode {
                         .and_then(|catalog| catalog.get_node(node));
                     spec.is_some_and(|spec| spec.role == NodeRole::PageServer)
                 };
-                let is_permitted_consumer = |node| {
-                    is_former_owner(node)
-                        || (is_follower_request(replica, &body) && is_page_server(node))
-                };
+                let is_permitted_consumer =
+                    |node| is_follower_request(replica, &body) && is_page_server(node);
                 authorize_request(replica, context, role, &body, is_permitted_consumer)?;
                 if matches!(role, SessionRole::Client { .. }) {
                     replica.record_client_request(now);

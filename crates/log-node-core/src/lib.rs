@@ -26,7 +26,7 @@ mod tests;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use walbroker_catalog::{Catalog, ConsumerSpec};
+use walbroker_catalog::Catalog;
 use walbroker_core::flow::MemoryBudget;
 use walbroker_core::links::Links;
 use walbroker_core::progress::Report;
@@ -87,8 +87,6 @@ pub struct LogNode {
     catalog_batch_id: Option<BatchId>,
     /// Reports of page servers that the known catalog does not list as the timeline's consumer.
     deferred_reports: FxHashMap<(TimelineId, NodeId), Report>,
-    /// When each page server lost a shard. It streams on until its successor has claimed the shard.
-    former_owners: FxHashMap<(ConsumerSpec, NodeId), Instant>,
     sweep: Sweep,
     offloader: Offloader,
 }

@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 use walbroker_catalog::{Catalog, ConsumerSpec};
 use walbroker_core::protocol::{ReplicaState, Request, RequestBody};
 use walbroker_core::rules::UnverifiedCause;
-use walbroker_core::timeouts::HANDOVER_TIMEOUT;
 use walbroker_core::{Instant, TimelineId};
 
 use crate::LogNode;
@@ -80,8 +79,6 @@ impl LogNode {
                 MAX_CHANGES_PER_TICK
             });
         }
-        self.former_owners
-            .retain(|_, move_time| now - *move_time < HANDOVER_TIMEOUT);
         if previous.is_none_or(|previous| !previous.iter_shards().eq(catalog.iter_shards())) {
             self.apply_consumers(catalog);
         }
@@ -137,12 +134,7 @@ impl LogNode {
                 .is_none_or(|node| owners.get(&replica.spec.consumer) != Some(&node))
         };
         self.replicas.update_matching(may_be_outdated, |replica| {
-            let (consumer, previous) = (replica.spec.consumer, replica.consumer_node);
-            replica.consumer_node = catalog.get_consumer_node(consumer);
-            if let Some(node) = previous.filter(|_| previous != replica.consumer_node) {
-                self.former_owners
-                    .insert((consumer, node), self.context.now);
-            }
+            replica.consumer_node = catalog.get_consumer_node(replica.spec.consumer);
         });
     }
 

@@ -77,7 +77,6 @@ impl LogNode {
             outdated: Default::default(),
             catalog_batch_id: metadata.catalog_batch_id,
             deferred_reports: Default::default(),
-            former_owners: Default::default(),
             sweep: Sweep::default(),
             offloader: Offloader::new(now, settings.transfer_bytes),
         };
