@@ -77,6 +77,6 @@ The deletions cost this:
 
 - During an outage of the whole store, a replica with a committed segment that is behind its peers' trim point cannot join a quorum. 0.5.0 copied the
   segment aside. Discarding it on the peer's report would be safe within the fault model, but gives up the one rule that protects against an exact copy.
-- A replica that stopped before it learned of a segment's commit truncates it if its term is pruned, so it no longer replaces an object that the store
-  has lost. A recovery still finds those bytes, and lists them as unproven.
+- A replica that stopped before it learned of a segment's commit truncated it if its term was pruned, so it no longer replaced an object that the store
+  had lost. [Longer histories](bug-unconfirmed-segment-discarded.md#in-060) have since fixed that.
 - A node whose name leads to a changed exact copy serves its segments until its next check, within a minute.

@@ -11,7 +11,7 @@ use walbroker_core::{Lsn, Term, TermHistory};
 use crate::context::Context;
 use crate::replica::Replica;
 
-/// Limits the committed terms that a history keeps for untrimmed bytes. Every state carries them.
+/// Limits the committed terms that a history keeps. Every state carries them.
 const MAX_KEPT_TERM_COUNT: usize = 16;
 /// An active replica writes its metadata this often, so that an append writes none.
 const COMMIT_SAVE_DELAY: Duration = Duration::from_secs(5);
@@ -23,7 +23,7 @@ impl Replica {
         self.observed_commit.term = self.observed_commit.term.max(term);
         self.observed_commit.lsn = self.observed_commit.lsn.max(commit_lsn);
         self.acceptor.advance_commit(term, commit_lsn);
-        if self.acceptor.history.as_slice().len() > 1 {
+        if self.acceptor.history.as_slice().len() > MAX_KEPT_TERM_COUNT {
             self.acceptor.prune_history(self.find_history_lsn());
         }
     }
@@ -34,13 +34,12 @@ impl Replica {
         self.learn_commit(term, commit_lsn.min(self.acceptor.end_lsn));
     }
 
-    /// Returns the LSN from which the history is kept. A peer that has lost its `commit_lsn` in a crash
-    /// keeps its bytes only if it finds a common term, and they may be the last readable copy.
+    /// Returns the LSN from which the history is kept, whatever this replica has trimmed. A peer that
+    /// has missed a commit keeps its bytes only if it finds a common term, and they may be the last copy.
     fn find_history_lsn(&self) -> Lsn {
         let mut entries = self.acceptor.history.as_slice().iter();
         let oldest = entries.nth_back(MAX_KEPT_TERM_COUNT - 1);
-        self.get_trimmed_lsn()
-            .max(oldest.map_or(Lsn(0), |entry| entry.lsn + 1))
+        oldest.map_or(Lsn(0), |entry| entry.lsn + 1)
     }
 
     /// Stores `commit_lsn` at once if it covers another segment, and otherwise within

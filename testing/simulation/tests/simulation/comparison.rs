@@ -172,21 +172,27 @@ fn known_issue_catch_up_past_an_uncompared_segment_needs_the_store() {
 }
 
 /// Stops `ABSENT_NODE` `crash_delay` after its flush of the first segment, and makes its store fail.
-/// Its peers trim that segment, and another of a later term.
+/// Its peers trim that segment, and another of a later term. They sync only after that flush, so
+/// without a delay the node has not learned of the commit.
 fn trim_after_a_crash(crash_delay: Duration, shutdown: Shutdown) -> Simulation {
     let mut simulation = start_scenario(0);
     simulation.impair_member_uploads(StoreFault::Refusal);
+    let stalls = [MEMBERS[0], MEMBERS[1]].map(Fault::DiskStall);
+    stalls.iter().for_each(|&stall| simulation.add_fault(stall));
     simulation.append_bytes(WRITER, TIMELINE, SEGMENT_BYTES);
     simulation.wait_until(10, |simulation| {
         simulation.get_disk_range(ABSENT_NODE, TIMELINE).end.0 == SEGMENT_BYTES
     });
+    assert_eq!(simulation.get_committed_lsn(TIMELINE), Lsn(0));
+    stalls
+        .iter()
+        .for_each(|&stall| simulation.remove_fault(stall));
     simulation.run_for(crash_delay);
     simulation.stop_node(ABSENT_NODE, shutdown);
     for node in MEMBERS {
         simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
     }
     simulation.run_seconds(5);
-    // Its commits remove the first term from the peers' histories.
     simulation.open_timeline(RIVAL_WRITER, TIMELINE);
     simulation.run_seconds(5);
     simulation.append_bytes(RIVAL_WRITER, TIMELINE, SEGMENT_BYTES);
@@ -196,21 +202,42 @@ fn trim_after_a_crash(crash_delay: Duration, shutdown: Shutdown) -> Simulation {
     simulation
 }
 
+/// Lets a writer commit in each of `term_count` more terms, while the store loses the first segment.
+fn lose_segment_during_later_terms(simulation: &mut Simulation, term_count: usize) {
+    simulation.append_bytes(RIVAL_WRITER, TIMELINE, 10);
+    for writer in [WRITER, RIVAL_WRITER].into_iter().cycle().take(term_count) {
+        simulation.run_seconds(5);
+        simulation.open_timeline(writer, TIMELINE);
+        simulation.run_seconds(5);
+        simulation.append_bytes(writer, TIMELINE, 10);
+    }
+    simulation.run_seconds(5);
+    assert_eq!(
+        simulation.get_committed_lsn(TIMELINE).0,
+        2 * SEGMENT_BYTES + 10 * (term_count as u64 + 1)
+    );
+    simulation.stop_node(OPERATOR, Shutdown::Crash);
+    simulation.lose_segment(TIMELINE, SegmentIndex(0));
+}
+
 #[test]
 fn segment_whose_commit_precedes_a_crash_replaces_a_lost_object() {
-    for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
-        let mut simulation = trim_after_a_crash(Duration::from_secs(2), shutdown);
-        simulation.stop_node(OPERATOR, Shutdown::Crash);
-        simulation.lose_segment(TIMELINE, SegmentIndex(0));
-        simulation.start_node(ABSENT_NODE);
-        simulation.run_seconds(30);
-        assert_eq!(
-            simulation.get_disk_range(ABSENT_NODE, TIMELINE),
-            Lsn(0)..Lsn(SEGMENT_BYTES)
-        );
-        simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
-        simulation.wait_for_upload(Lsn(2 * SEGMENT_BYTES));
-        simulation.check_recovery();
+    // A replica that has stored the commit needs no term of its peers' histories.
+    for (crash_seconds, term_count) in [(0, 0), (0, 14), (2, 0), (2, 20)] {
+        for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
+            let mut simulation = trim_after_a_crash(Duration::from_secs(crash_seconds), shutdown);
+            lose_segment_during_later_terms(&mut simulation, term_count);
+            simulation.start_node(ABSENT_NODE);
+            simulation.run_seconds(30);
+            assert_eq!(
+                simulation.get_disk_range(ABSENT_NODE, TIMELINE),
+                Lsn(0)..Lsn(SEGMENT_BYTES),
+                "crash after {crash_seconds} s, {term_count} later terms"
+            );
+            simulation.remove_fault(Fault::Store(ABSENT_NODE, StoreFault::Refusal));
+            simulation.wait_for_upload(Lsn(2 * SEGMENT_BYTES));
+            simulation.check_recovery();
+        }
     }
 }
 

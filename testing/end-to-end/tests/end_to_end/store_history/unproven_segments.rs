@@ -10,6 +10,7 @@ use super::*;
 const HOLDER: NodeName = LOG_NODES[0];
 const ACCEPT_FLAG: &str = "--accept-uncompared-segments";
 const LOST_BYTES: u64 = 2 * SEGMENT_BYTES;
+const KEPT_TERM_COUNT: usize = 16;
 
 struct Fixture {
     cluster: TestCluster,
@@ -60,6 +61,8 @@ impl Fixture {
             let data = vec![7; SEGMENT_BYTES as usize];
             log.content.extend(&data);
             writer.append(data).await.unwrap();
+        }
+        if writer_count > KEPT_TERM_COUNT {
             for node in LOG_NODES[1..].iter().filter_map(|name| name.get_node_id()) {
                 wait_until("the peer has pruned the first term", async || {
                     let state = (client.get_reader().get_replica_state(node, log.timeline)).await;
@@ -111,15 +114,17 @@ impl Fixture {
 
 #[tokio::test]
 async fn recovery_uploads_segments_that_a_peer_proves_committed() {
-    let fixture = Fixture::create(0).await;
-    recover_twice(&fixture.cluster, &LOG_NODES).await;
-    fixture.assert_segments_are_restored();
+    for writer_count in [0, 2] {
+        let fixture = Fixture::create(writer_count).await;
+        recover_twice(&fixture.cluster, &LOG_NODES).await;
+        fixture.assert_segments_are_restored();
+    }
 }
 
 /// A term between the pruned one and the peers' could have replaced those bytes.
 #[tokio::test]
 async fn segments_of_a_pruned_term_are_listed_as_unproven_until_they_are_accepted() {
-    let fixture = Fixture::create(2).await;
+    let fixture = Fixture::create(KEPT_TERM_COUNT + 1).await;
     let report = fixture.expect_listed_segments().await;
     assert!(
         report.contains(ACCEPT_FLAG) && !report.contains("neither in the store"),
