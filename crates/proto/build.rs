@@ -7,7 +7,9 @@ use std::{env, fs};
 use prost::Message;
 
 /// Large and rare variants, boxed to keep the frequent messages small.
-const BOXED_FIELDS: [&str; 9] = [
+const BOXED_FIELDS: [&str; 11] = [
+    ".walbroker.v1.LogRequest.body.report_ingestion",
+    ".walbroker.v1.LogResponse.body.ingestion",
     ".walbroker.v1.LogRequest.body.elected",
     ".walbroker.v1.LogRequest.body.fetch",
     ".walbroker.v1.LogRequest.body.compare_range",

@@ -46,6 +46,15 @@ tests:
         exp_samples: [{ labels: "{}", value: 1 }]
     alert_rule_test:
       - { eval_time: 65m, alertname: WalbrokerDiskCorrupt, exp_alerts: [] }
+  - name: two brokers raise one alert for a database without ingestion, at once
+    interval: 1m
+    input_series:
+      - { series: 'walbroker_fleet_absent_ingest{instance="a", timeline="T"}', values: 1x2 }
+      - { series: 'walbroker_fleet_absent_ingest{instance="b", timeline="T"}', values: 1x2 }
+    promql_expr_test:
+      - expr: count by (timeline) (ALERTS{alertname="WalbrokerDatabaseStuck", alertstate="firing"})
+        eval_time: 0m
+        exp_samples: [{ labels: '{timeline="T"}', value: 1 }]
   - name: each finding raises one alert, with its cause and remedy
     interval: 1m
     input_series:

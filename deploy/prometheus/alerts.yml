@@ -81,6 +81,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A gateway is down, and its clients can write only if they know another. Restart it; it needs no state.
+      - alert: WalbrokerDatabaseStuck
+        expr: max without (instance, job) (walbroker_fleet_absent_ingest)
+        labels: { severity: critical }
+        annotations:
+          summary: "Nothing ingests the WAL of timeline {{ $labels.timeline }}, so its commits wait. `walbroker timeline status` shows the cause."
 
   - name: walbroker-soft-state
     rules:

@@ -1,5 +1,6 @@
 //! Exports the fleet's diagnosis and lag. With several clusters, each metric covers all of them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub(crate) struct FleetMetrics {
     nodes: Family<[(&'static str, String); 1], Gauge>,
     disconnected_nodes: Family<[(&'static str, String); 1], Gauge>,
     timelines_without_quorum: Gauge,
+    absent_ingest: Family<[(&'static str, String); 1], Gauge>,
     /// Empty until the first scan, because the values are unknown.
     lag_bytes: Family<[(&'static str, &'static str); 1], Gauge>,
     max_lag_bytes: Family<[(&'static str, &'static str); 1], Gauge>,
@@ -57,6 +59,7 @@ impl FleetMetrics {
             disconnected_nodes: add_metric(registry, "disconnected_nodes", "Nodes without a live session with this broker"),
             timelines_without_quorum: add_metric(registry, "timelines_without_quorum", "Timelines that cannot commit"),
             lag_bytes: add_metric(registry, "lag_bytes", "Log bytes that await delivery, upload or trimming, over all active timelines"),
+            absent_ingest: add_metric(registry, "absent_ingest", "1 for each of a sample of the PostgreSQL timelines that nothing ingests"),
             max_lag_bytes: add_metric(registry, "max_lag_bytes", "The same for the worst timeline"),
         };
         metrics.state.set(HealthState::Unknown as i64);
@@ -64,7 +67,7 @@ impl FleetMetrics {
     }
 
     pub(crate) async fn run_updates(self, service: HealthService, context: ServiceContext) {
-        let mut cluster_labels = None;
+        let (mut cluster_labels, mut absent_labels) = (None, BTreeSet::new());
         loop {
             tokio::time::sleep(UPDATE_INTERVAL).await;
             let mut clusters = service.list_clusters();
@@ -90,6 +93,15 @@ impl FleetMetrics {
                 );
             let no_quorum_count: u64 = counts.sum();
             self.timelines_without_quorum.set(no_quorum_count as i64);
+            let absences = results.iter().flat_map(|health| &health.absent_ingestions);
+            let labels = absences.map(|(timeline, _)| [("timeline", timeline.to_string())]);
+            let previous_labels = std::mem::replace(&mut absent_labels, labels.collect());
+            for labels in &absent_labels {
+                self.absent_ingest.get_or_create(labels).set(1);
+            }
+            for labels in previous_labels.difference(&absent_labels) {
+                self.absent_ingest.remove(labels);
+            }
             // The alert rules compare only brokers that serve the same clusters.
             let names = Vec::from_iter(clusters.iter().map(ToString::to_string));
             let labels = [("clusters", names.join(","))];

@@ -1,21 +1,23 @@
-//! The gateways that have reported recently, for `status`.
+//! The gateways that have reported recently, for `status` and the fleet's health.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 use walbroker_core::{ClusterId, NodeId};
+use walbroker_health::{Cause, Finding};
+use walbroker_proto::Identity;
 use walbroker_proto::catalog::parse_id;
 use walbroker_proto::v1::gateway_registry_server::{GatewayRegistry, GatewayRegistryServer};
 use walbroker_proto::v1::{
     GatewayReport, ListGatewaysRequest, ListGatewaysResponse, ReportGatewayResponse,
 };
-use walbroker_proto::{Identity, Transport};
 
-use crate::Broker;
 use crate::access::authorize_fleet_view;
+use crate::health::HealthService;
 
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const EXPIRY_TIMEOUT: Duration = Duration::from_mins(10);
@@ -26,26 +28,42 @@ const MAX_REQUEST_BYTES: usize = 200;
 /// Gateways may share an id, as the replicas of one deployment do.
 type GatewayKey = (ClusterId, NodeId, String);
 
-pub(crate) struct RegistryService {
-    broker: Broker,
-    transport: Transport,
-    reports: Mutex<BTreeMap<GatewayKey, (Instant, GatewayReport)>>,
+/// The last report of each gateway. Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct GatewayTable {
+    reports: Arc<Mutex<BTreeMap<GatewayKey, (Instant, GatewayReport)>>>,
 }
 
-pub(crate) fn create_service(
-    broker: Broker,
-    transport: Transport,
-) -> GatewayRegistryServer<RegistryService> {
-    let service = RegistryService {
-        broker,
-        transport,
-        reports: Mutex::default(),
-    };
+impl GatewayTable {
+    fn list_gateways(&self, cluster: ClusterId) -> Vec<GatewayReport> {
+        let reports = self.reports.lock();
+        reports
+            .iter()
+            .filter(|(key, (time, _))| key.0 == cluster && time.elapsed() < EXPIRY_TIMEOUT)
+            .map(|(_, (time, report))| GatewayReport {
+                is_silent: time.elapsed() >= SILENCE_TIMEOUT,
+                ..report.clone()
+            })
+            .collect()
+    }
+
+    pub(crate) fn diagnose_gateways(&self, cluster: ClusterId) -> Option<Finding> {
+        let gateways = self.list_gateways(cluster);
+        let names = gateways
+            .iter()
+            .filter(|gateway| gateway.is_silent)
+            .map(|gateway| format!("gateway {} at {}", gateway.id, gateway.address));
+        let names = Vec::from_iter(names);
+        (!names.is_empty()).then(|| Finding::new(Cause::GatewaySilent, names.join(", ")))
+    }
+}
+
+pub(crate) fn create_service(service: HealthService) -> GatewayRegistryServer<HealthService> {
     GatewayRegistryServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES)
 }
 
 #[tonic::async_trait]
-impl GatewayRegistry for RegistryService {
+impl GatewayRegistry for HealthService {
     async fn report_gateway(
         &self,
         request: Request<GatewayReport>,
@@ -62,9 +80,18 @@ impl GatewayRegistry for RegistryService {
             id,
             report.address.clone(),
         );
-        let mut reports = self.reports.lock();
+        let mut reports = self.gateways.reports.lock();
         if reports.remove(&key).is_none() {
-            reports.retain(|_, (time, _)| time.elapsed() < EXPIRY_TIMEOUT);
+            // A new address replaces the silent ones of its id, as after a pod's restart.
+            reports.retain(|other, (time, _)| {
+                let is_replaced = (other.0, other.1) == (key.0, id);
+                time.elapsed()
+                    < if is_replaced {
+                        SILENCE_TIMEOUT
+                    } else {
+                        EXPIRY_TIMEOUT
+                    }
+            });
         }
         if reports.len() >= MAX_GATEWAY_COUNT {
             return Err(Status::resource_exhausted(format!(
@@ -83,16 +110,8 @@ impl GatewayRegistry for RegistryService {
     ) -> Result<Response<ListGatewaysResponse>, Status> {
         authorize_fleet_view(self.transport.get_identity(&request)?)?;
         let cluster: ClusterId = parse_id("cluster", &request.get_ref().cluster)?;
-        let reports = self.reports.lock();
-        let gateways = reports
-            .iter()
-            .filter(|(key, (time, _))| key.0 == cluster && time.elapsed() < EXPIRY_TIMEOUT)
-            .map(|(_, (time, report))| GatewayReport {
-                is_silent: time.elapsed() >= SILENCE_TIMEOUT,
-                ..report.clone()
-            });
         Ok(Response::new(ListGatewaysResponse {
-            gateways: gateways.collect(),
+            gateways: self.gateways.list_gateways(cluster),
             is_rebuilding: self.broker.is_rebuilding(),
         }))
     }

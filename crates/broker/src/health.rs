@@ -20,6 +20,7 @@ use walbroker_proto::{Identity, Transport};
 
 use crate::Broker;
 use crate::access::authorize_fleet_view;
+use crate::gateways::GatewayTable;
 
 /// The cluster that has been silent for longest yields to a further one.
 const MAX_CLUSTER_COUNT: usize = 64;
@@ -31,6 +32,7 @@ const CACHE_DURATION: Duration = Duration::from_millis(500);
 pub(crate) struct HealthService {
     pub(crate) broker: Broker,
     pub(crate) transport: Transport,
+    pub(crate) gateways: GatewayTable,
     boards: Arc<Mutex<BTreeMap<ClusterId, HealthBoard>>>,
     cache: Arc<tokio::sync::Mutex<Option<CachedHealth>>>,
 }
@@ -42,6 +44,7 @@ impl HealthService {
         Self {
             broker,
             transport,
+            gateways: GatewayTable::default(),
             boards: Arc::default(),
             cache: Arc::default(),
         }
@@ -131,6 +134,7 @@ impl HealthService {
             self.broker.complete_scan(&mut scan).await;
             health.finish_census(scan.census.unwrap_or_default());
         }
+        health.add_findings(self.gateways.diagnose_gateways(cluster));
         let seconds = self.transport.get_certificate_seconds();
         health.add_findings(seconds.and_then(|it| diagnose_certificate(it, "the broker's")));
         health

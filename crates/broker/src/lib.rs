@@ -92,7 +92,7 @@ async fn serve_endpoints(
     let _metrics_task = AbortOnDropHandle::new(io_handle.spawn(updates));
     let _probe_task = AbortOnDropHandle::new(io_handle.spawn(health.clone().run_probes()));
     context.set_http_routes(dashboard::create_routes(health.clone(), public_live_page));
-    let registry = gateways::create_service(broker.clone(), context.transport.clone());
+    let registry = gateways::create_service(health.clone());
     metrics::register_metrics(&mut context.metrics.lock(), broker);
     let routes = service::create_routes(health, context.transport.clone()).add_service(registry);
     tracing::info!(address = %listener.local_addr()?, "the broker is listening");

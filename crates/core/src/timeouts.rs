@@ -86,6 +86,17 @@ pub const HANDOVER_CHECKPOINT_TIMEOUT: Duration = millis(2000);
 /// The limit on a graceful shutdown, within the 30 s that Kubernetes allows by default.
 pub const PAGE_SERVER_DRAIN_TIMEOUT: Duration = millis(25_000);
 
+// PostgreSQL
+
+/// How often an ingesting process tells the replicas of its condition.
+pub const INGESTION_REPORT_INTERVAL: Duration = millis(1000);
+/// After this long without such a report, another gateway asks the primary for the slot.
+pub const INGESTION_REPORT_LIFETIME: Duration = millis(3000);
+/// Both sides close an ingestion's stream after this much silence, which releases the slot.
+pub const INGESTION_STREAM_TIMEOUT: Duration = millis(4000);
+/// After this long without a stream, a primary that has not shut down is a health finding.
+pub const INGESTION_ABSENCE_TIMEOUT: Duration = millis(5000);
+
 // Sessions with brokers
 
 /// Each end sends a message at least this often.
@@ -132,6 +143,10 @@ assert_relations! {
     EXCLUSION_REVIEW_INTERVAL * 2 <= EXCLUSION_STAGGER: "two reporters propose in separate reviews";
     EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * 3 + RECOVERY_ELECTION_TIMEOUT <= LOST_DISK_DELAY:
         "an exclusion is tried before a disk is declared lost";
+    INGESTION_REPORT_INTERVAL * 3 <= INGESTION_REPORT_LIFETIME: "a process may miss two reports";
+    INGESTION_REPORT_LIFETIME <= INGESTION_STREAM_TIMEOUT: "another gateway awaits the slot's release";
+    INGESTION_STREAM_TIMEOUT + INGESTION_REPORT_INTERVAL <= INGESTION_ABSENCE_TIMEOUT:
+        "a takeover from a frozen gateway is no finding";
     BROKER_HEARTBEAT_INTERVAL * 6 <= BROKER_SILENCE_TIMEOUT: "a broker may miss five heartbeats";
     BROKER_HEARTBEAT_INTERVAL * 6 <= REPORT_STALE_TIMEOUT: "a node may miss five heartbeats";
     BROKER_ACKNOWLEDGEMENT_TIMEOUT <= CLIENT_SILENCE_TIMEOUT: "the client ends a stuck session";

@@ -11,6 +11,7 @@ const RANDOM_MASK: u64 = (1 << RANDOM_BIT_COUNT) - 1;
 
 const POSTGRES_TAG: u64 = 0x50_47_01;
 const POSTGRES_WITHOUT_MODULE_TAG: u64 = 0x50_47_00;
+const STOPPED_POSTGRES_TAG: u64 = 0x50_47_02;
 
 /// What a writer appends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +20,8 @@ pub enum WriterKind {
     Generic,
     /// The WAL of a PostgreSQL primary. Unless that `has_module`, it can confirm commits that the log lacks.
     Postgres { has_module: bool },
+    /// Nothing. Its opening records that the log ends with the primary's clean shutdown.
+    StoppedPostgres,
 }
 
 impl WriterId {
@@ -29,6 +32,7 @@ impl WriterId {
             WriterKind::Generic => return Self(random | 1 << 63),
             WriterKind::Postgres { has_module: true } => POSTGRES_TAG,
             WriterKind::Postgres { has_module: false } => POSTGRES_WITHOUT_MODULE_TAG,
+            WriterKind::StoppedPostgres => STOPPED_POSTGRES_TAG,
         };
         Self(tag << RANDOM_BIT_COUNT | random & RANDOM_MASK)
     }
@@ -46,6 +50,7 @@ impl WriterId {
         match self.0 >> RANDOM_BIT_COUNT {
             POSTGRES_TAG => WriterKind::Postgres { has_module: true },
             POSTGRES_WITHOUT_MODULE_TAG => WriterKind::Postgres { has_module: false },
+            STOPPED_POSTGRES_TAG => WriterKind::StoppedPostgres,
             _ => WriterKind::Generic,
         }
     }

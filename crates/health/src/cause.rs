@@ -102,9 +102,15 @@ define_causes! {
     ReplacementBlocked, "replacement_blocked", Critical,
     "the replicas of dead log nodes cannot be replaced",
     "Start the missing log nodes, or add log nodes with free space outside the surviving replicas' racks.";
+    IngestAbsent, "ingest_absent", Critical,
+    "nothing ingests the WAL of a PostgreSQL primary that has not shut down cleanly, so its commits wait",
+    "Start the primary and its `walbroker postgres ingest`, or correct the error. If the primary is lost, fail over or run `walbroker postgres fence`.";
     NodeDown, "down", Degraded,
     "the node is down or cut off",
     "Start it, and read its log if it exits. To retire it, run `walbroker node remove`.";
+    GatewaySilent, "gateway_silent", Degraded,
+    "a gateway has stopped reporting without a shutdown, so its clients and databases depend on another one",
+    "Start it, or check its route to the broker. It needs no state. The finding ends after 10 minutes.";
     PeerUnreachable, "peer_unreachable", Degraded,
     "the node does not reach other nodes that run",
     "Check the firewall and the route between these nodes.";

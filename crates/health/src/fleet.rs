@@ -8,10 +8,11 @@ use walbroker_core::{Instant, Membership, NodeId, RackKey, TimelineId};
 
 use super::correlation::{collect_probes, diagnose_links, find_unconsumed_timelines};
 use super::groups::{IdleGroup, merge_groups};
+use super::ingestion::{confirm_absences, diagnose_absences};
 use super::process::diagnose_verification;
 use super::report::is_replica_excluded;
 use super::timeline::{count_unknown_replicas, find_quorum_cause};
-use super::{Cause, Diagnosis, Finding, HealthBoard, Probe, Roster, RosterEntry};
+use super::{AbsentIngestion, Cause, Diagnosis, Finding, HealthBoard, Probe, Roster, RosterEntry};
 
 const REPLICA_COUNT: usize = 3;
 /// These keep a node from starting, so they stand until it reports again.
@@ -84,6 +85,9 @@ pub struct FleetHealth {
     /// The [`NodeReport::store_name_hash`](super::NodeReport::store_name_hash) of each running node.
     #[serde(default)]
     pub store_name_hashes: BTreeSet<u64>,
+    /// A sample of the PostgreSQL timelines that nothing ingests, for the broker's metrics.
+    #[serde(skip)]
+    pub absent_ingestions: BTreeMap<TimelineId, AbsentIngestion>,
     /// From the nodes' reports, for the broker's census.
     #[serde(skip)]
     moves: BTreeMap<TimelineId, Membership>,
@@ -155,6 +159,11 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
         let detail = format!("such as timeline {first}");
         findings.push(Finding::new(Cause::ConsumerAbsent, detail));
     }
+    let entries = board
+        .iter_current_reports(now)
+        .flat_map(|report| &report.absent_ingestions);
+    let absent_ingestions = confirm_absences(entries.map(|(&id, absence)| (id, absence)));
+    findings.extend(diagnose_absences(&absent_ingestions));
     let is_down = |id| (nodes.iter()).any(|node| node.id == id && node.is_unavailable());
     let page_servers = (roster.nodes.iter()).filter(|it| it.spec.role == NodeRole::PageServer);
     if page_servers.clone().next().is_some()
@@ -165,6 +174,7 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
     findings.extend(nodes.iter().flat_map(|it| it.diagnosis.findings.clone()));
     let problem_timelines: BTreeSet<_> = (board.iter_current_reports(now))
         .flat_map(|report| report.timeline_findings.iter().map(|it| it.timeline))
+        .chain(absent_ingestions.keys().copied())
         .collect();
     let unconsumed_timelines = &BTreeSet::from_iter(unconsumed_timelines) - &problem_timelines;
     let mut moves = Vec::from_iter(
@@ -185,6 +195,7 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
         store_name_hashes: (board.iter_current_reports(now))
             .filter_map(|report| report.store_name_hash)
             .collect(),
+        absent_ingestions,
         moves: moves.into_iter().collect(),
         excluded_nodes: (board.iter_current_reports(now))
             .filter(|report| report.is_excluded)
@@ -339,6 +350,7 @@ impl FleetHealth {
             problem_timelines: Vec::new(),
             nodes: Vec::new(),
             store_name_hashes: BTreeSet::new(),
+            absent_ingestions: BTreeMap::new(),
             moves: BTreeMap::new(),
             excluded_nodes: BTreeMap::new(),
         }

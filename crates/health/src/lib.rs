@@ -12,6 +12,7 @@ mod contact;
 mod correlation;
 mod fleet;
 mod groups;
+mod ingestion;
 mod process;
 mod report;
 mod stalls;
@@ -30,6 +31,7 @@ pub use self::cause::Cause;
 pub use self::contact::{NodeContact, diagnose_contact};
 pub use self::fleet::{FleetHealth, FleetObservation, NodeHealth, QuorumCensus, diagnose_fleet};
 pub use self::groups::GroupSummary;
+pub use self::ingestion::{AbsentIngestion, MAX_ABSENT_INGESTION_COUNT};
 pub use self::process::{
     LogNodeFacts, PageServerFacts, ProcessFacts, StoreFailure, diagnose_certificate,
     diagnose_process,

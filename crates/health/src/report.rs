@@ -60,6 +60,8 @@ pub struct NodeReport {
     /// The members of the timelines whose replica here waits for an external consumer: the requested
     /// ones, and those with the lowest ids, so that the members' samples overlap.
     pub unconsumed_timelines: BTreeMap<TimelineId, [NodeId; 3]>,
+    /// The PostgreSQL timelines that nothing ingests, sampled in the same way.
+    pub absent_ingestions: BTreeMap<TimelineId, super::AbsentIngestion>,
 }
 
 /// A tail object that holds bytes of a log node's replicas.

@@ -11,6 +11,7 @@ use walbroker_core::{
 
 use super::activities::Activities;
 use super::fleet::stops_node;
+use super::ingestion::{confirm_absences, diagnose_absences};
 use super::report::is_replica_excluded;
 use super::{
     Blockers, Cause, Diagnosis, Finding, FleetHealth, HealthBoard, HealthState, NodeReport,
@@ -48,6 +49,7 @@ pub struct ReplicaObservation {
     pub own_findings: Vec<Finding>,
     /// Whether the replica waits for an absent external consumer. `None` without its node's report.
     pub is_unconsumed: Option<bool>,
+    pub absent_ingestion: Option<(TimelineId, super::AbsentIngestion)>,
 }
 
 /// What is known about one timeline, from its nodes or from a broker.
@@ -130,6 +132,10 @@ pub fn diagnose_timeline(observation: &TimelineObservation) -> TimelineHealth {
     if answers.reduce(|first, second| first && second) == Some(true) {
         findings.push(Finding::new(Cause::ConsumerAbsent, ""));
     }
+    let replica_observations = observation.replicas.values();
+    let entries = replica_observations.filter_map(|replica| replica.absent_ingestion.as_ref());
+    let absences = confirm_absences(entries.map(|(id, absence)| (*id, absence)));
+    findings.extend(diagnose_absences(&absences));
     if replicas.len() < REPLICA_COUNT {
         let detail = format!("{} of {REPLICA_COUNT} replicas report", replicas.len());
         findings.push(Finding::new(Cause::IncompleteView, detail));
@@ -194,6 +200,8 @@ impl ReplicaObservation {
     pub fn add_report(&mut self, report: &NodeReport, timeline: TimelineId, members: &[NodeId]) {
         self.own_findings = report.list_timeline_findings(timeline);
         self.is_unconsumed = Some(report.unconsumed_timelines.contains_key(&timeline));
+        let absence = report.absent_ingestions.get(&timeline);
+        self.absent_ingestion = absence.map(|absence| (timeline, absence.clone()));
         self.is_excluded |=
             report.is_excluded && is_replica_excluded(&report.unconfirmed_peers, members);
     }

@@ -44,6 +44,11 @@ pub(super) fn is_visible(spec: &TimelineSpec, role: SessionRole) -> bool {
     }
 }
 
+/// Returns whether `role` may write the timelines that it sees.
+pub(super) fn is_trusted_writer(context: &Context, role: SessionRole) -> bool {
+    matches!(role, SessionRole::Client { tenant } if tenant.is_none_or(|tenant| context.trusted_tenants.contains(tenant)))
+}
+
 pub(super) fn authorize_request(
     replica: &Replica,
     context: &mut Context,

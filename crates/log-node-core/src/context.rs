@@ -20,6 +20,7 @@ use walbroker_core::{
 
 use super::disk_queue::{BatchNumber, DiskQueue, Output};
 use super::health::{OffloadHealth, PeerProcess, StoreHealth};
+use super::ingestion::IngestionTable;
 use super::observations::Observations;
 use super::sessions::Sessions;
 use super::{Action, DiskUsage, Event, LogNodeSettings, NodeIdentity, SessionId, TrustedTenants};
@@ -89,6 +90,7 @@ pub(super) struct Context {
     pub(super) refusal_cause: Option<Box<str>>,
     pub(super) refusal_counts: super::RefusalCounts,
     pub(super) observations: Observations,
+    pub(super) ingestions: IngestionTable,
     last_id: u64,
 }
 
@@ -139,6 +141,7 @@ impl Context {
             refusal_cause: None,
             refusal_counts: Default::default(),
             observations: Observations::default(),
+            ingestions: IngestionTable::default(),
             last_id: first_id,
         }
     }

@@ -161,7 +161,7 @@ impl LogNode {
             .find_indexes(requests.iter().map(|request| request.timeline));
         for (position, Request { timeline, body }) in requests.into_iter().enumerate() {
             self.replicas.prefetch_ahead(&indexes, position);
-            if self.handle_session_request(session, role, &body) {
+            if self.handle_session_request(session, role, timeline, &body) {
                 continue;
             }
             let mut index = indexes[position];
@@ -218,14 +218,21 @@ impl LogNode {
         }
     }
 
-    /// Handles `body` and returns true if it concerns no single timeline, and `role` may send it.
+    /// Handles `body` and returns true if it needs no awake replica, and `role` may send it.
     fn handle_session_request(
         &mut self,
         session: SessionId,
         role: SessionRole,
+        timeline: TimelineId,
         body: &RequestBody,
     ) -> bool {
         match (body, role) {
+            (RequestBody::ReportIngestion(report), _) => {
+                self.handle_ingestion_report(session, role, timeline, (**report).clone())
+            }
+            (RequestBody::GetIngestion, SessionRole::Client { .. }) => {
+                self.send_ingestion_status(session, role, timeline)
+            }
             (&RequestBody::Credit(byte_count), _) => self.add_credit(session, byte_count),
             (RequestBody::CompareRange(request), SessionRole::Peer { .. }) => {
                 self.handle_compare_range(session, request)
@@ -474,6 +481,9 @@ fn dispatch_request(
             replica.handle_reserve(context, session, reserve)?
         }
         (RequestBody::Vote(vote), _) if may_write(vote.candidacy == Candidacy::TailRecovery) => {
+            context
+                .ingestions
+                .expect_ingestion(context.now, &replica.spec);
             replica.handle_vote(context, session, &vote)?
         }
         (RequestBody::Elected(elected), _)

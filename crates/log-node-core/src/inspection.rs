@@ -27,6 +27,7 @@ impl LogNode {
     /// Samples the conditions whose duration matters. The driver calls it before each
     /// [`Self::inspect_health`].
     pub fn update_observations(&mut self, now: Instant) {
+        self.review_ingestions(now);
         let observations = &mut self.context.observations;
         observations.expire_failures(now, self.context.disk.get_write_start());
         observations.sample_consumers(now, |timeline| {
@@ -102,6 +103,7 @@ impl LogNode {
                 })
                 .take(MAX_REPORTED_MOVE_COUNT)
                 .collect(),
+            absent_ingestions: self.list_absent_ingestions(now),
             unconsumed_timelines: observations
                 .iter_unconsumed(now)
                 .filter_map(|timeline| Some((timeline, self.get_membership(timeline)?.members)))

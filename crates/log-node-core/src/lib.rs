@@ -7,6 +7,7 @@ mod context;
 mod disk_queue;
 mod dispatch;
 mod health;
+mod ingestion;
 mod inspection;
 mod lifecycle;
 mod load;

@@ -13,6 +13,7 @@ use postgres_protocol::message::backend::{ERROR_RESPONSE_TAG, ErrorResponseBody,
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use walbroker_core::Lsn;
+use walbroker_core::timeouts::INGESTION_STREAM_TIMEOUT;
 
 use crate::socket::Socket;
 use crate::{PostgresError, PrimarySettings};
@@ -20,17 +21,15 @@ use crate::{PostgresError, PrimarySettings};
 /// How long a connection or a command may take to answer.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Both sides of an ingest stream send a message every second, and close it after this much silence.
-/// The server then releases the slot, so commits resume within 5 s after either machine vanishes.
-pub(crate) const STREAM_TIMEOUT: Duration = Duration::from_secs(4);
-
 /// The module lets only clients with this parameter confirm commits. Any server accepts it.
 const CLIENT_PARAMETER: (&str, &str) = ("walbroker.client_version", env!("CARGO_PKG_VERSION"));
 
 /// PostgreSQL sends at most 16 WAL pages in a message, which is 1 MiB at the largest page size.
 const MAX_MESSAGE_BYTES: usize = 2 << 20;
 
-const READ_BUFFER_BYTES: usize = 256 << 10;
+/// What an idle connection keeps. A larger message gets a buffer of its own size.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+const HEADER_BYTES: usize = 5;
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
 
 enum Frame {
@@ -44,6 +43,8 @@ pub(crate) struct MessageReader {
     buffer: BytesMut,
     /// The LSN from which the current stream of an ancestor timeline is not the server's WAL.
     pub(crate) stream_end_lsn: Option<Lsn>,
+    /// The end of the server's WAL, as of the last message with WAL.
+    pub(crate) server_lsn: Lsn,
     pub(crate) silence_timeout: Duration,
 }
 
@@ -93,8 +94,13 @@ impl MessageReader {
     }
 
     async fn fill_buffer(&mut self) -> io::Result<()> {
-        if self.buffer.capacity() == self.buffer.len() {
-            self.buffer.reserve(READ_BUFFER_BYTES);
+        let message_bytes =
+            Header::parse(&self.buffer)?.map_or(0, |header| header.len() as usize + 1);
+        if self.buffer.capacity() < message_bytes.max(HEADER_BYTES) {
+            // `reserve` would reuse the largest allocation that the buffer has ever had.
+            let mut buffer = BytesMut::with_capacity(message_bytes.max(READ_BUFFER_BYTES));
+            buffer.extend_from_slice(&self.buffer);
+            self.buffer = buffer;
         }
         let timeout = self.silence_timeout;
         match tokio::time::timeout(timeout, self.socket.read_buf(&mut self.buffer)).await {
@@ -137,9 +143,9 @@ impl Connection {
         Self::open(settings, &[("replication", "true"), CLIENT_PARAMETER]).await
     }
 
-    /// Like [`Self::open_replication`], but the server ends a stream after [`STREAM_TIMEOUT`].
+    /// Like [`Self::open_replication`], but the server ends a stream after [`INGESTION_STREAM_TIMEOUT`].
     pub(crate) async fn open_ingestion(settings: &PrimarySettings) -> Result<Self, PostgresError> {
-        let timeout = format!("{}ms", STREAM_TIMEOUT.as_millis());
+        let timeout = format!("{}ms", INGESTION_STREAM_TIMEOUT.as_millis());
         let mode = [
             ("replication", "true"),
             CLIENT_PARAMETER,
@@ -167,6 +173,7 @@ impl Connection {
                 socket: read_half,
                 buffer: BytesMut::new(),
                 stream_end_lsn: None,
+                server_lsn: Lsn(0),
                 silence_timeout: SILENCE_TIMEOUT,
             },
             writer: MessageWriter {

@@ -22,6 +22,8 @@ pub enum PostgresError {
     Server { code: String, message: String },
     #[error("the primary ended replication")]
     StreamEnded,
+    #[error("the primary has shut down")]
+    PrimaryStopped,
     #[error("fenced: another ingest writes timeline {0}")]
     Replaced(TimelineId),
     #[error("no WAL was committed for {0:?}")]
@@ -214,6 +216,12 @@ impl PostgresError {
         matches!(self, Self::Server { code, .. } if code == "55000")
     }
 
+    /// Returns whether the server may not be running: it does not answer, or is starting or stopping.
+    pub(crate) fn is_unreachable(&self) -> bool {
+        matches!(self, Self::Connection(_) | Self::PrimaryStopped)
+            || matches!(self, Self::Server { code, .. } if code.starts_with("57P"))
+    }
+
     /// Returns whether another command has created, dropped or acquired a slot meanwhile.
     pub(crate) fn is_slot_conflict(&self) -> bool {
         matches!(self, Self::Server { code, .. } if ["42710", "42704", "55006"].contains(&&**code))
@@ -238,7 +246,9 @@ impl PostgresError {
     /// Returns whether a later attempt may succeed without an operator's action.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Connection(_) | Self::StreamEnded | Self::Stalled(_) => true,
+            Self::Connection(_) | Self::StreamEnded | Self::PrimaryStopped | Self::Stalled(_) => {
+                true
+            }
             // The timeline may have been created between the two lookups.
             Self::OutdatedStore(_) => true,
             Self::SealUnknown(_) => true,

@@ -162,10 +162,14 @@ impl MessageReader {
             return Err(PostgresError::StreamEnded);
         }
         loop {
-            let Message::CopyData(body) = self.read_message().await? else {
-                return Err(PostgresError::StreamEnded);
+            let body = match self.read_message().await? {
+                Message::CopyData(body) => body,
+                // Only a shutdown omits CopyDone, once this client has confirmed its checkpoint.
+                Message::CommandComplete(_) => return Err(PostgresError::PrimaryStopped),
+                _ => return Err(PostgresError::StreamEnded),
             };
-            if let Some(mut data) = parse_wal_message(body.into_bytes(), expected_lsn)? {
+            if let Some((mut data, lsn)) = parse_wal_message(body.into_bytes(), expected_lsn)? {
+                self.server_lsn = lsn;
                 data.truncate((end_lsn - expected_lsn) as usize);
                 return Ok(data);
             }
@@ -173,16 +177,18 @@ impl MessageReader {
     }
 }
 
-/// Returns `None` for a keepalive, which the periodic status update answers.
+/// Returns the data and the server's end LSN, or `None` for a keepalive, which the periodic status
+/// update answers.
 fn parse_wal_message(
     mut message: Bytes,
     expected_lsn: Lsn,
-) -> Result<Option<Bytes>, PostgresError> {
+) -> Result<Option<(Bytes, Lsn)>, PostgresError> {
     match message.try_get_u8() {
         Ok(b'k') => Ok(None),
         Ok(b'w') if message.len() >= WAL_HEADER_BYTES => {
-            match Lsn(message.split_to(WAL_HEADER_BYTES).get_u64()) {
-                lsn if lsn == expected_lsn => Ok(Some(message)),
+            let mut header = message.split_to(WAL_HEADER_BYTES);
+            match Lsn(header.get_u64()) {
+                lsn if lsn == expected_lsn => Ok(Some((message, Lsn(header.get_u64())))),
                 lsn => Err(PostgresError::Protocol(format!(
                     "WAL at LSN {} instead of {}",
                     format_lsn(lsn),
@@ -226,7 +232,10 @@ mod tests {
     fn truncated_or_misplaced_wal_message_is_refused() {
         let message = Bytes::from([&b"w"[..], &7u64.to_be_bytes(), &[0; 16], b"data"].concat());
         assert_eq!(
-            parse_wal_message(message.clone(), Lsn(7)).unwrap().unwrap(),
+            parse_wal_message(message.clone(), Lsn(7))
+                .unwrap()
+                .unwrap()
+                .0,
             "data"
         );
         assert!(parse_wal_message(message.clone(), Lsn(8)).is_err());

@@ -236,9 +236,23 @@ impl Samples {
                 digest: Digest(self.build_timeline().into()),
             })),
             RequestBody::Forwarded(self.data.clone()),
+            RequestBody::ReportIngestion(Box::new(self.build_ingestion_report())),
+            RequestBody::GetIngestion,
         ];
         let timeline = self.build_timeline();
         bodies.map(|body| Request { timeline, body }).into()
+    }
+
+    fn build_ingestion_report(&self) -> IngestionReport {
+        let error = String::from_utf8_lossy(&self.data).into_owned();
+        IngestionReport {
+            gateway: self.get_flag(0).then_some(NodeId(self.numbers[1] as u32)),
+            condition: match self.numbers[2] % 3 {
+                0 => IngestionCondition::Streaming(self.numbers[0]),
+                1 => IngestionCondition::Unreachable(error),
+                _ => IngestionCondition::Failed(error),
+            },
+        }
     }
 
     fn build_refusals(&self) -> Vec<Refusal> {
@@ -338,6 +352,16 @@ impl Samples {
         let bodies = [
             ReplyBody::Voted(Box::new(state.clone())),
             ReplyBody::State(Box::new(state.clone())),
+            ReplyBody::Ingestion(Box::new(IngestionStatus {
+                state: [
+                    IngestionState::Absent,
+                    IngestionState::Stopped,
+                    IngestionState::Streaming,
+                    IngestionState::Sealed,
+                ][self.numbers[1] as usize % 4],
+                commit_lsn: Lsn(self.numbers[0]),
+                report: self.get_flag(1).then(|| self.build_ingestion_report()),
+            })),
             ReplyBody::Reserved(Reserved {
                 term,
                 end_lsn: lsn,
@@ -606,6 +630,8 @@ fn every_variant_is_negotiated_or_known_to_the_first_release() {
                 | RequestBody::Forwarded(_)
                 | RequestBody::CompareRange(_)
                 | RequestBody::WatchShard(_)
+                | RequestBody::ReportIngestion(_)
+                | RequestBody::GetIngestion
         );
         assert!(field_number <= 13 || is_negotiated, "{request:?}");
     }
@@ -616,7 +642,10 @@ fn every_variant_is_negotiated_or_known_to_the_first_release() {
             response,
             Response::Credit(_)
                 | Response::Reply {
-                    body: ReplyBody::Reserved(_) | ReplyBody::RangeCompared(_) | ReplyBody::Active,
+                    body: ReplyBody::Reserved(_)
+                        | ReplyBody::RangeCompared(_)
+                        | ReplyBody::Active
+                        | ReplyBody::Ingestion(_),
                     ..
                 }
         );

@@ -6,12 +6,14 @@
 
 mod credit;
 mod groups;
+mod ingestion;
 mod refusal;
 mod request;
 mod response;
 
 pub use credit::*;
 pub use groups::*;
+pub use ingestion::*;
 pub use refusal::{Alarm, Refusal, SessionError, TrimBlocker};
 pub use request::*;
 pub use response::*;

@@ -87,6 +87,10 @@ pub enum RequestBody {
     /// A page server asks for [`super::ReplyBody::Active`] about this shard's timelines, and lets their
     /// replicas end its streams with [`super::Refusal::Hibernating`]. The request's `timeline` is ignored.
     WatchShard(crate::ShardId),
+    /// It has no reply.
+    ReportIngestion(Box<super::IngestionReport>),
+    /// Answered by [`super::ReplyBody::Ingestion`] if the node has the replica, and never refused.
+    GetIngestion,
 }
 
 /// The stream data that a log node sends on one session before it waits for [`RequestBody::Credit`].
@@ -227,6 +231,8 @@ impl RequestBody {
             | Self::Forwarded(_)
             | Self::CompareRange(_)
             | Self::WatchShard(_)
+            | Self::ReportIngestion(_)
+            | Self::GetIngestion
             | Self::Uploaded(_) => RequestTag::Other,
         }
     }

@@ -91,6 +91,7 @@ pub enum ReplyBody {
     RangeCompared(Box<super::RangeCompared>),
     /// The timeline of a watched shard has a new writer, or bytes that no checkpoint covers.
     Active,
+    Ingestion(Box<super::IngestionStatus>),
 }
 
 impl ReplyBody {

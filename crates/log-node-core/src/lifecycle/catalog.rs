@@ -225,6 +225,7 @@ impl LogNode {
 
     /// Makes the replica of `timeline` match `applied_catalog`. It is idempotent.
     fn apply_timeline(&mut self, timeline: TimelineId) {
+        self.track_ingestion(timeline);
         if let (Some(record), Some(catalog)) =
             (self.hibernating.get_record(timeline), &self.applied_catalog)
         {

@@ -53,7 +53,9 @@ impl Replica {
             },
             catalog_version: matches!(self.spec.consumer, ConsumerSpec::External(_))
                 .then_some(context.catalog_version.0),
-            has_writer: Some(self.has_writer(context)),
+            has_writer: context
+                .is_ingested(&self.spec)
+                .or(Some(self.has_writer(context))),
             is_streaming: self.streams.is_leased(),
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,

@@ -10,6 +10,7 @@ mod fixture;
 mod format_levels;
 mod hung_store;
 mod impersonation;
+mod ingestion;
 mod lost_commits;
 mod lost_disks;
 mod postgres_writers;

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use walbroker_core::TermHistory;
 use walbroker_core::protocol::{
-    MAX_CHUNK_BYTES, RangeDifference, Refusal, ReplyBody, Request, RequestBody, Response,
+    IngestionReport, MAX_CHUNK_BYTES, RangeDifference, Refusal, ReplyBody, Request, RequestBody,
+    Response,
 };
 
 use super::{Convert, MalformedMessage};
@@ -74,6 +75,7 @@ impl BatchItem for Request {
             RequestBody::Append(append) => ITEM_BYTES + append.data.len(),
             RequestBody::Elected(elected) => get_history_item_bytes(&elected.history),
             RequestBody::Forwarded(message) => ITEM_BYTES + message.len(),
+            RequestBody::ReportIngestion(report) => get_report_bytes(report),
             RequestBody::Fetch(fetch) => get_history_item_bytes(&fetch.history),
             _ => ITEM_BYTES,
         }
@@ -126,6 +128,10 @@ impl BatchItem for Response {
     }
 }
 
+fn get_report_bytes(report: &IngestionReport) -> usize {
+    ITEM_BYTES + report.condition.get_error().map_or(0, str::len)
+}
+
 fn get_reply_bytes(body: &ReplyBody) -> usize {
     match body {
         ReplyBody::Flushed(_) | ReplyBody::Reserved(_) | ReplyBody::Active => ITEM_BYTES,
@@ -133,6 +139,7 @@ fn get_reply_bytes(body: &ReplyBody) -> usize {
             RangeDifference::Digests(digests) => LARGE_ITEM_BYTES + ENTRY_BYTES * digests.len(),
             _ => LARGE_ITEM_BYTES,
         },
+        ReplyBody::Ingestion(status) => status.report.as_ref().map_or(ITEM_BYTES, get_report_bytes),
         ReplyBody::Lease(lease) => ITEM_BYTES + ENTRY_BYTES * lease.stored_segments.len(),
         ReplyBody::Data(chunk) => ITEM_BYTES + chunk.data.len(),
         ReplyBody::Read(read) => ITEM_BYTES + read.data.len(),

@@ -14,8 +14,8 @@ use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 use walbroker_core::{NodeId, SegmentIndex, TenantId, TimelineId};
 use walbroker_health::{
-    Cause, Finding, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL, ReplicaDetail, ReportReceipt,
-    Roster, TimelineFinding, diagnose_process,
+    Cause, Finding, MAX_ABSENT_INGESTION_COUNT, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL,
+    ReplicaDetail, ReportReceipt, Roster, TimelineFinding, diagnose_process,
 };
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::node_health_server::{NodeHealth, NodeHealthServer};
@@ -127,6 +127,11 @@ impl HealthMonitor {
             findings.extend(problems.map(|(_, cause, _)| Finding::new(*cause, "")));
             let members = log_node.and_then(|it| it.unconsumed_timelines.get(&timeline));
             (report.unconsumed_timelines).extend(members.map(|it| (timeline, *it)));
+            if log_node.is_some_and(|node| node.absent_ingestions.contains_key(&timeline)) {
+                report
+                    .absent_ingestions
+                    .insert(timeline, Default::default());
+            }
         }
         report.timeline_findings = (findings.into_iter())
             .map(|finding| TimelineFinding { timeline, finding })
@@ -221,6 +226,14 @@ impl HealthMonitor {
                 (facts.requested_timelines.iter()).filter_map(|it| unconsumed.get_key_value(it));
             let sample = unconsumed.iter().take(MAX_UNCONSUMED_COUNT);
             report.unconsumed_timelines.extend(sample.chain(requested));
+            let absences = &node.absent_ingestions;
+            let requested = facts.requested_timelines.iter();
+            let entries = requested.filter_map(|timeline| absences.get_key_value(timeline));
+            for (&timeline, absence) in
+                entries.chain(absences.iter().take(MAX_ABSENT_INGESTION_COUNT))
+            {
+                report.absent_ingestions.insert(timeline, absence.clone());
+            }
         } else {
             report.replicas = self.describe_timelines(&facts.requested_timelines);
         }

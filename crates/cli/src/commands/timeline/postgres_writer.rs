@@ -12,6 +12,9 @@ pub(super) struct PostgresWriter {
     /// Whether the last `ingest` has required the module. That of version 0.5.0 does not say.
     has_module: Option<bool>,
     is_connected: Option<bool>,
+    /// Whether the log ends with the primary's clean shutdown.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_stopped: bool,
 }
 
 impl PostgresWriter {
@@ -26,9 +29,10 @@ impl PostgresWriter {
         }
         let promises = states().map(|(_, state)| state.writer_promise);
         let promise = promises.max_by_key(|promise| promise.term);
-        let has_module = match promise.and_then(|promise| Some(promise.writer?.get_kind())) {
+        let kind = promise.and_then(|promise| Some(promise.writer?.get_kind()));
+        let has_module = match kind {
             Some(WriterKind::Postgres { has_module }) => Some(has_module),
-            Some(WriterKind::Generic) | None => None,
+            Some(WriterKind::Generic | WriterKind::StoppedPostgres) | None => None,
         };
         let is_connected = [true, false].into_iter().find(|&value| {
             spec.membership.has_quorum(|member| {
@@ -38,15 +42,20 @@ impl PostgresWriter {
         Some(Self {
             has_module,
             is_connected,
+            is_stopped: kind == Some(WriterKind::StoppedPostgres),
         })
     }
 
     /// Returns why the primary's commits wait, if the cause is its `ingest`.
     pub(super) fn find_commit_blocker(&self) -> Option<&'static str> {
-        (self.is_connected == Some(false)).then_some("waiting for `walbroker postgres ingest`")
+        (self.is_connected == Some(false) && !self.is_stopped)
+            .then_some("waiting for `walbroker postgres ingest`")
     }
 
     pub(super) fn format_summary(&self) -> String {
+        if self.is_stopped {
+            return "the primary has shut down cleanly".to_owned();
+        }
         let connection = match self.is_connected {
             Some(true) => "connected",
             Some(false) => "not connected",

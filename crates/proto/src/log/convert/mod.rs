@@ -102,6 +102,7 @@ macro_rules! convert_variants {
 }
 
 mod groups;
+mod ingestion;
 mod refusal;
 mod request;
 mod response;

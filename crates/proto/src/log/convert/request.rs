@@ -27,9 +27,9 @@ convert_structs! {
 
 convert_variants! {
     RequestBody => log_request::Body {
-        unit: ;
+        unit: GetIngestion;
         tuple: Vote, Elected, Append, Subscribe, Unsubscribe, Credit, Recover, Read, Fetch, Lease,
-            Reserve, Uploaded, Forwarded, CompareRange, WatchShard;
+            Reserve, Uploaded, Forwarded, CompareRange, WatchShard, ReportIngestion;
         custom: [GetState] = [GetState(log_request::GetState { change: None })],
             [ResetObservedCommit(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ResetWitnessLsn(lsn)) })],
             [ReportLoss(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::LostLsn(lsn)) })],

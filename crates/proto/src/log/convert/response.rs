@@ -116,6 +116,7 @@ impl Convert<v1::LogResponse> for Response {
             Body::Fetched(inner) => ReplyBody::Fetched(Convert::from_wire(inner)?),
             Body::Lease(inner) => ReplyBody::Lease(Convert::from_wire(inner)?),
             Body::RangeCompared(inner) => ReplyBody::RangeCompared(Convert::from_wire(inner)?),
+            Body::Ingestion(inner) => ReplyBody::Ingestion(Convert::from_wire(inner)?),
             Body::Active(_) => ReplyBody::Active,
             Body::Refused(inner) => ReplyBody::Refused(Convert::from_wire(inner)?),
         };
@@ -136,6 +137,7 @@ fn encode_reply(body: ReplyBody) -> Body {
         ReplyBody::Fetched(inner) => Body::Fetched(inner.into_wire()),
         ReplyBody::Lease(inner) => Body::Lease(inner.into_wire()),
         ReplyBody::RangeCompared(inner) => Body::RangeCompared(inner.into_wire()),
+        ReplyBody::Ingestion(inner) => Body::Ingestion(inner.into_wire()),
         ReplyBody::Active => Body::Active(v1::LogEmpty {}),
         ReplyBody::Refused(inner) => Body::Refused(inner.into_wire()),
     }

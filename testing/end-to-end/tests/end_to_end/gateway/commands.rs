@@ -135,4 +135,12 @@ async fn status_lists_running_and_silent_gateways_but_no_stopped_one() {
         .kill_process()
         .unwrap();
     wait_for_list(&cluster, json!([build_entry(2, "silent", 0)])).await;
+    let status = cluster.run_json_command(&["status"]).await;
+    let mut findings = status["findings"].as_array().unwrap().iter();
+    let finding = findings.find(|finding| finding["cause"] == "gateway_silent");
+    let detail = finding.unwrap()["detail"].as_str().unwrap();
+    assert!(
+        detail.starts_with("gateway 2 at ") && !detail.contains(','),
+        "{detail}"
+    );
 }

@@ -5,6 +5,7 @@ mod archiving;
 mod branches;
 mod certificates;
 mod fixture;
+mod health;
 mod hidden_timelines;
 mod histories;
 mod ingestion;

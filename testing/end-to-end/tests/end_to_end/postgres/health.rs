@@ -1,0 +1,108 @@
+//! A primary whose commits wait for an absent `ingest` is a finding, and a stopped one is none.
+
+use std::time::Duration;
+
+use serde_json::Value;
+use walbroker_core::timeouts::INGESTION_ABSENCE_TIMEOUT;
+use walbroker_local_cluster::{NodeName, Signal, fetch_text};
+
+use super::fixture::*;
+use crate::support::{TestCluster, wait_until};
+
+/// Returns the detail of the finding in the output of `arguments`, if it has one.
+async fn find_absence(cluster: &TestCluster, arguments: &[&str]) -> Option<String> {
+    let status = cluster.run_json_command(arguments).await;
+    let findings = status["findings"].as_array().unwrap();
+    let is_absence = |finding: &&Value| finding["cause"] == "ingest_absent";
+    let finding = findings.iter().find(is_absence)?;
+    assert_eq!(status["health"], "critical");
+    Some(finding["detail"].as_str().unwrap().to_owned())
+}
+
+/// Waits until `status` has a finding whose detail contains `expected`.
+pub(super) async fn wait_for_absence(cluster: &TestCluster, expected: &str) {
+    wait_until(&format!("status names {expected:?}"), async || {
+        let detail = find_absence(cluster, &["status"]).await;
+        detail.is_some_and(|detail| detail.contains(expected))
+    })
+    .await;
+}
+
+pub(super) async fn wait_for_health(cluster: &TestCluster) {
+    wait_until("the fleet is healthy", async || {
+        cluster.run_json_command(&["status"]).await["health"] == "ok"
+    })
+    .await;
+}
+
+/// Asserts that no finding appears within more than its timeout.
+pub(super) async fn expect_no_absence(cluster: &TestCluster) {
+    wait_for_health(cluster).await;
+    tokio::time::sleep(INGESTION_ABSENCE_TIMEOUT + Duration::from_secs(3)).await;
+    assert_eq!(find_absence(cluster, &["status"]).await, None);
+}
+
+async fn restart_cluster(fixture: &mut Fixture) {
+    fixture.kill_nodes(&[1, 2, 3].map(get_log_node));
+    fixture.kill_nodes(&[NodeName::Broker(1)]);
+    fixture.cluster.start_nodes().await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn frozen_or_dead_ingest_is_named_until_it_returns_or_is_fenced() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    let timeline = fixture.spec.id.to_string();
+    fixture.ingest.send_signal(Signal::STOP).unwrap();
+    wait_for_absence(&fixture.cluster, &timeline).await;
+    let detail = find_absence(&fixture.cluster, &["timeline", "status", &timeline]).await;
+    assert!(detail.is_some());
+    let address = fixture
+        .cluster
+        .get_node(NodeName::Broker(1))
+        .metrics_address;
+    let sample = format!("timeline=\"{timeline}\"");
+    let has_metric = async || {
+        let metrics = fetch_text(address, "/metrics").await.unwrap();
+        let mut lines = metrics.lines();
+        lines
+            .any(|line| line.starts_with("walbroker_fleet_absent_ingest") && line.contains(&sample))
+    };
+    wait_until("the metric names the timeline", &has_metric).await;
+
+    fixture.ingest.send_signal(Signal::CONT).unwrap();
+    fixture.insert_rows(1).await;
+    wait_for_health(&fixture.cluster).await;
+    wait_until("the metric is gone", async || !has_metric().await).await;
+
+    // No process remembers that it has run.
+    fixture.ingest.kill_process().unwrap();
+    restart_cluster(&mut fixture).await;
+    wait_for_absence(&fixture.cluster, &timeline).await;
+    fixture.fence_timeline().await;
+    wait_for_health(&fixture.cluster).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn clean_shutdown_is_no_finding_but_a_crash_is() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    let arguments = ["timeline", "status", &fixture.spec.id.to_string()];
+    for is_ingest_stopped in [true, false] {
+        fixture.primary.stop_server(Signal::INT).await.unwrap();
+        wait_until("the shutdown is recorded", async || {
+            fixture.cluster.run_json_command(&arguments).await["ingest"]["is_stopped"] == true
+        })
+        .await;
+        if is_ingest_stopped {
+            fixture.ingest.kill_process().unwrap();
+            restart_cluster(&mut fixture).await;
+            expect_no_absence(&fixture.cluster).await;
+            fixture.restart_ingest();
+        }
+        fixture.primary.start_server().await.unwrap();
+        fixture.insert_rows(1).await;
+    }
+    fixture.primary.stop_server(Signal::QUIT).await.unwrap();
+    wait_for_absence(&fixture.cluster, "the connection to PostgreSQL failed").await;
+}
