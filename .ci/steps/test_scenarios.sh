@@ -4,5 +4,6 @@
 exclusive_steps+=(test_scenarios)
 
 test_scenarios() {
+  install_debian_packages iproute2
   cargo test --locked --workspace --test scenarios -- --ignored
 }

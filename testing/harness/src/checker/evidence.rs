@@ -10,6 +10,7 @@ use walbroker_core::{LeaseEpoch, Lsn, NodeId, SegmentIndex, ShardId, StreamEpoch
 use crate::history::{AppendFailure, Micros, Read, ResourceSample, RunEvent};
 use crate::load::Plan;
 use crate::scenario::{ProcessId, Role};
+use crate::store_service::RequestMethod;
 
 /// The input of the checker.
 #[derive(Clone, Debug)]
@@ -68,6 +69,7 @@ pub(super) struct StoreEvidence {
     /// The bytes that were written to or read from checkpoints.
     pub(super) checkpoint_traffic_bytes: u64,
     pub(super) lags: Vec<Lag>,
+    pub(super) requests: Vec<(Micros, RequestMethod)>,
 }
 
 /// A page server's statement that it created a manifest. A claim has `manifest == claim`.

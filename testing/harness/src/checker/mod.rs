@@ -14,6 +14,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod traffic;
 mod violation;
 mod windows;
 

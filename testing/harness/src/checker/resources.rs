@@ -93,11 +93,11 @@ impl<'a> RoleSamples<'a> {
         compute_ratio(compute_mean(3)?, compute_mean(1)?)
     }
 
-    fn compute_written_bytes(&self) -> u64 {
+    fn sum_counter(&self, get_counter: fn(&ResourceSample) -> u64) -> u64 {
         let totals: BTreeMap<_, _> = self
             .samples
             .iter()
-            .map(|(_, sample)| (sample.pid, sample.written_bytes))
+            .map(|(_, sample)| (sample.pid, get_counter(sample)))
             .filter(|entry| entry.1 > 0)
             .collect();
         totals.values().sum()
@@ -120,13 +120,17 @@ pub(super) fn build_resource_report(
         Some(sample.disk_bytes.saturating_sub(2 * live_bytes))
     });
     // A file system in memory reports no written bytes.
-    let written_bytes = Some(log_nodes.compute_written_bytes()).filter(|&bytes| bytes > 0);
+    let written_bytes =
+        Some(log_nodes.sum_counter(|sample| sample.written_bytes)).filter(|&bytes| bytes > 0);
+    let read_bytes = written_bytes.map(|_| log_nodes.sum_counter(|sample| sample.read_bytes));
     let replicated_bytes = 3.0 * tally.counts[Count::AcknowledgedBytes] as f64;
     ResourceReport {
         peak_disk_mib: log_nodes.get_peak_mib(|sample| sample.disk_bytes),
         final_disk_mib: log_nodes.get_last_mib(Micros::MAX, |sample| sample.disk_bytes),
         disk_excess_mib: excess_bytes.max().map(to_mib),
         write_amplification: written_bytes
+            .and_then(|bytes| compute_ratio(bytes as f64, replicated_bytes)),
+        read_amplification: read_bytes
             .and_then(|bytes| compute_ratio(bytes as f64, replicated_bytes)),
         log_node_cores: log_nodes.compute_cores(),
         log_node_peak_rss_mib: log_nodes.get_peak_rss_mib(),

@@ -6,6 +6,7 @@ use super::evidence::Evidence;
 use super::resources::{build_resource_report, compute_ratio};
 use super::saturation::build_saturation_report;
 use super::tally::{ClassTally, Count, Delay, Tally};
+use super::traffic::build_traffic_report;
 use super::windows::Windows;
 use crate::history::{Micros, RunEvent, StoreUsage};
 use crate::report::{
@@ -32,6 +33,7 @@ pub(super) fn build_report(
         segments: build_segment_report(evidence, tally, store_usage),
         recovery: build_recovery_report(evidence, windows),
         resources: build_resource_report(evidence, windows, tally),
+        traffic: build_traffic_report(evidence, windows, tally),
         saturation: build_saturation_report(evidence, windows),
         classes: build_class_values(&evidence.plan.scenario, |class_index, phase_index| {
             let class = tally.classes.get(&(class_index, phase_index));
@@ -79,6 +81,10 @@ fn build_client_report(evidence: &Evidence, Tally { counts, delays, .. }: &Tally
             delays[Delay::Commit].get_quantile_ms(0.99),
         ),
         idle_first_record_p99_ms: delays[Delay::IdleFirstRecord].get_quantile_ms(0.99),
+        idle_first_record_in_faults_p99_ms: delays[Delay::IdleFirstRecordInFaults]
+            .get_quantile_ms(0.99),
+        creation_to_commit_p99_ms: delays[Delay::Creation].get_quantile_ms(0.99),
+        creation_to_commit_in_faults_p99_ms: delays[Delay::CreationInFaults].get_quantile_ms(0.99),
         log_reads: counts[Count::LogReads],
         page_reads: counts[Count::PageReads],
         reads_failed: counts[Count::FailedReads],

@@ -14,6 +14,7 @@ use crate::history::Micros;
 pub(super) enum Count {
     AcknowledgedRecords,
     AcknowledgedBytes,
+    AcknowledgedBytesInTraffic,
     RefusedRecords,
     FailedRecords,
     LogReads,
@@ -43,6 +44,9 @@ pub(super) enum Delay {
     Delivery,
     DeliveryInFaults,
     IdleFirstRecord,
+    IdleFirstRecordInFaults,
+    Creation,
+    CreationInFaults,
     FailoverStall,
     CalmStall,
     ReadStall,

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use walbroker_core::NodeId;
 
 use super::evidence::Evidence;
+use super::traffic::find_traffic;
 use crate::history::{Micros, RunEvent, to_micros};
 use crate::report::list_phases;
 use crate::scenario::{FaultKind, ProcessId, Role, Scenario};
@@ -170,6 +171,8 @@ pub(super) struct Windows {
     pub(super) load: Range<Micros>,
     /// The load after its warmup.
     pub(super) measured: Range<Micros>,
+    /// When the bytes between the processes were counted. It is empty if they were not.
+    pub(super) traffic: Range<Micros>,
     /// The periods for which each class is reported.
     pub(super) phases: Vec<Range<Micros>>,
     /// In order of `start`.
@@ -215,6 +218,7 @@ impl Windows {
                 .map(|(_, phase)| start + to_micros(phase.start)..start + to_micros(phase.end))
                 .collect(),
             measured: start + to_micros(scenario.warmup)..end,
+            traffic: find_traffic(evidence).map_or(0..0, |(period, _)| period.clone()),
             faults,
             disk_sample_times,
         })

@@ -21,7 +21,9 @@ use std::time::Duration;
 pub use clock::{CLOCK_FILE, ClockMap, ClockSample};
 pub use entry::{AppendFailure, Entry, FailureCause, Observation, Read, ReadResult};
 pub use file::{HistoryWriter, read_history};
-pub use run::{Manifest, Placement, RUN_EVENT_FILE, ResourceSample, RunEvent, StoreUsage};
+pub use run::{
+    LinkTraffic, Manifest, Placement, RUN_EVENT_FILE, ResourceSample, RunEvent, StoreUsage,
+};
 
 /// A duration or a reading of `CLOCK_MONOTONIC`, in microseconds.
 pub type Micros = u64;

@@ -1,5 +1,6 @@
 //! What the coordinator of a run records.
 
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -158,8 +159,21 @@ pub enum RunEvent {
         description: String,
     },
     Resources(Vec<ResourceSample>),
+    /// The bytes of `period` on the connections that were open at its end.
+    Traffic {
+        period: Range<Micros>,
+        links: Vec<LinkTraffic>,
+    },
     /// The read-back has ended, and the evidence is complete.
     Finished(StoreUsage),
+}
+
+/// The TCP payload that one process has received from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkTraffic {
+    pub sender: ProcessId,
+    pub receiver: ProcessId,
+    pub byte_count: u64,
 }
 
 /// The resource use of one process. The counters start from zero for each `pid`.
@@ -172,6 +186,9 @@ pub struct ResourceSample {
     pub peak_rss_bytes: u64,
     /// The bytes that the process has caused the block device to write.
     pub written_bytes: u64,
+    /// The bytes that the process has caused the block device to read.
+    #[serde(default)]
+    pub read_bytes: u64,
     /// The allocated size of the data directory.
     pub disk_bytes: u64,
 }

@@ -44,6 +44,8 @@ enum Phase {
 struct TimelineState<'a> {
     id: TimelineId,
     phase: Phase,
+    /// The records of the current session that are not due yet.
+    remaining_record_count: u32,
     generator: RecordGenerator<'a>,
     end_lsn: Lsn,
     commit_lsn: Lsn,
@@ -107,6 +109,7 @@ impl<'a> Appender<'a> {
             TimelineState {
                 id: timeline.id,
                 phase: Phase::Closed,
+                remaining_record_count: 0,
                 generator: RecordGenerator::new(plan, timeline, 0),
                 end_lsn: Lsn(0),
                 commit_lsn: Lsn(0),
@@ -132,6 +135,10 @@ impl<'a> Appender<'a> {
 
     pub(super) fn is_idle(&self) -> bool {
         self.outstanding_count == 0
+    }
+
+    pub(super) fn get_outstanding_count(&self) -> usize {
+        self.outstanding_count
     }
 
     pub(super) fn get_commit_lsn(&self, index: TimelineIndex) -> Lsn {
@@ -165,6 +172,9 @@ impl<'a> Appender<'a> {
             self.prefetch_timelines(timelines.clone());
             (self.writer).prefetch_timelines(timelines.map(|index| self.timelines[index].id));
             for &(due_time, index) in records {
+                let state = &mut self.timelines[index];
+                state.remaining_record_count = (state.remaining_record_count.checked_sub(1))
+                    .unwrap_or(state.generator.class.get_session_record_count() - 1);
                 self.offer_record(now, index, due_time);
             }
         }
@@ -345,7 +355,10 @@ impl<'a> Appender<'a> {
                 },
             );
         }
-        if state.records.is_empty() && state.generator.class.idle {
+        if state.records.is_empty()
+            && state.generator.class.idle
+            && state.remaining_record_count == 0
+        {
             state.phase = Phase::Closed;
             self.writer.close_timeline(state.id);
         }

@@ -25,6 +25,8 @@ struct Schedule {
     class_index: u32,
     /// The bits of [`super::TimelinePlan::rate`].
     rate_bits: u64,
+    /// The records of the current session that follow the scheduled one.
+    remaining_record_count: u32,
 }
 
 /// A period with a constant rate factor. It starts at the end of the previous period.
@@ -74,12 +76,19 @@ impl<'a> Arrivals<'a> {
                 .as_ref()
                 .map_or(0, |lifetime| to_micros(lifetime.start));
             let phase = random.random();
+            let class = plan.get_class(timeline);
             let schedule = Schedule {
+                remaining_record_count: class.get_session_record_count() - 1,
                 index,
                 class_index: timeline.class_index as u32,
                 rate_bits: timeline.rate.to_bits(),
             };
-            if let Some(due_time) = arrivals.find_due_time(schedule, start.max(creation), phase) {
+            let due_time = if class.creation.is_some() && start <= creation {
+                Some(creation)
+            } else {
+                arrivals.find_due_time(schedule, start.max(creation), phase)
+            };
+            if let Some(due_time) = due_time {
                 arrivals.push_record(due_time, schedule);
             }
         }
@@ -89,11 +98,23 @@ impl<'a> Arrivals<'a> {
     /// Removes and returns a record that is due at `now`. Timelines come in the order of their oldest
     /// records, and each with all that are due, as a database would pass on its pending log.
     pub(super) fn pop_due_record(&mut self, now: Micros) -> Option<(Micros, TimelineIndex)> {
-        let (due_time, schedule) = self
+        let (due_time, mut schedule) = self
             .following_record
             .take()
             .or_else(|| self.pop_oldest(now))?;
-        match self.find_due_time(schedule, due_time, 1.0) {
+        let class = &self.plan.classes[schedule.class_index as usize];
+        let next_time = match class.session {
+            Some(session) if schedule.remaining_record_count > 0 => {
+                schedule.remaining_record_count -= 1;
+                Some(due_time + to_micros(session.interval))
+                    .filter(|&time| self.is_offered(schedule, time))
+            }
+            _ => {
+                schedule.remaining_record_count = class.get_session_record_count() - 1;
+                self.find_due_time(schedule, due_time, 1.0)
+            }
+        };
+        match next_time {
             Some(time) if time <= now => self.following_record = Some((time, schedule)),
             Some(time) => self.push_record(time, schedule),
             None => {}
@@ -121,6 +142,15 @@ impl<'a> Arrivals<'a> {
         }
     }
 
+    /// Returns whether the load lasts and the timeline exists at `time`.
+    fn is_offered(&self, schedule: Schedule, time: Micros) -> bool {
+        let class = &self.plan.classes[schedule.class_index as usize];
+        let timeline = &self.plan.timelines[schedule.index as usize];
+        let lifetime = class.lifetime.and(timeline.lifetime.as_ref());
+        time <= to_micros(self.plan.scenario.duration)
+            && lifetime.is_none_or(|lifetime| time < to_micros(lifetime.end))
+    }
+
     /// Returns when the record after `time` is due. A periodic timeline waits `period_count` periods.
     fn find_due_time(
         &self,
@@ -143,14 +173,7 @@ impl<'a> Arrivals<'a> {
             let capacity = period.end.saturating_sub(time) as f64 * period.factor;
             if wait < capacity {
                 let due_time = time + ((wait / period.factor).round() as Micros).max(1);
-                let get_lifetime = |_| {
-                    self.plan.timelines[schedule.index as usize]
-                        .lifetime
-                        .as_ref()
-                };
-                let lifetime = class.lifetime.and_then(get_lifetime);
-                let is_alive = lifetime.is_none_or(|lifetime| due_time < to_micros(lifetime.end));
-                return is_alive.then_some(due_time);
+                return self.is_offered(schedule, due_time).then_some(due_time);
             }
             wait -= capacity;
             time = time.max(period.end);
@@ -233,6 +256,30 @@ mod tests {
                 .count()
         });
         assert_eq!(counts, [1000, 3000, 1000]);
+    }
+
+    #[test]
+    fn created_timeline_starts_with_a_session_at_its_creation() {
+        let arrivals = collect_arrivals(
+            r#"[classes.a]
+            count = 2
+            rate = 1e-9
+            idle = true
+            session = { records = 3, interval = "10ms" }
+            creation = { at = "1s", duration = "4s" }"#,
+        );
+        let expected = [
+            (1000, 0),
+            (1010, 0),
+            (1020, 0),
+            (3000, 1),
+            (3010, 1),
+            (3020, 1),
+        ];
+        assert_eq!(
+            arrivals,
+            expected.map(|(millis, index)| (millis * 1000, index))
+        );
     }
 
     #[test]

@@ -25,7 +25,7 @@ pub struct TimelinePlan {
     pub segment_size: SegmentSize,
     /// The log is filled up to about this LSN before the load starts.
     pub prefill_lsn: Lsn,
-    /// When the timeline is created and deleted, if its class has churn.
+    /// When the timeline is created and deleted, if that happens during the load.
     pub lifetime: Option<Range<Duration>>,
 }
 
@@ -59,12 +59,7 @@ impl Plan {
                     rate: class.rate * get_weight(rank) / mean_weight,
                     segment_size: segment_bytes.try_into().expect("the scenario is valid"),
                     prefill_lsn: Lsn(if class.prefill { prefill_bytes } else { 0 }),
-                    lifetime: class.lifetime.map(|lifetime| {
-                        let step_count = scenario.duration.div_duration_f64(CHURN_STEP);
-                        let step = step_count * f64::from(rank) / f64::from(class.count);
-                        let creation = CHURN_STEP * step as u32;
-                        creation..creation + lifetime
-                    }),
+                    lifetime: plan_lifetime(&scenario, class, rank),
                 });
             }
         }
@@ -87,6 +82,18 @@ impl Plan {
             .get(id.low as usize)
             .filter(|timeline| timeline.id == id)
     }
+}
+
+fn plan_lifetime(scenario: &Scenario, class: &TimelineClass, rank: u32) -> Option<Range<Duration>> {
+    let Some(period) = class.creation else {
+        let step_count = scenario.duration.div_duration_f64(CHURN_STEP);
+        let step = step_count * f64::from(rank) / f64::from(class.count);
+        let start = CHURN_STEP * step as u32;
+        return Some(start..start + class.lifetime?);
+    };
+    let start = period.at + period.duration * rank / class.count;
+    let end = start + class.lifetime.unwrap_or(scenario.duration);
+    Some(start..CHURN_STEP * end.div_duration_f64(CHURN_STEP).ceil() as u32)
 }
 
 /// Returns the index of a planned timeline.

@@ -31,6 +31,9 @@ const MAX_READ_BYTES: u64 = 64 << 10;
 /// The limit on uncommitted bytes during the prefill, which is not open-loop.
 const MAX_PREFILL_BYTES: u64 = 4 << 20;
 
+/// The limit on the elections and records in progress for `initial_records`.
+const MAX_INITIAL_COUNT: usize = 2048;
+
 /// The limit on the records that are offered between two steps of the writer. A process that is
 /// behind would otherwise send nothing, and read no acknowledgement, for as long as it is behind.
 const MAX_STEP_RECORD_COUNT: usize = 512;
@@ -180,6 +183,13 @@ impl WriterProcess<'_> {
         self.wait_until_idle().await?;
         for index in self.timelines.clone() {
             let timeline = &self.plan.timelines[index as usize];
+            for _ in 0..self.plan.get_class(timeline).initial_records {
+                let now = get_time();
+                self.appender.offer_record(now, index, now);
+                while self.appender.get_outstanding_count() > MAX_INITIAL_COUNT {
+                    self.wait_for_events().await?;
+                }
+            }
             while self.appender.needs_prefill(timeline) {
                 let now = get_time();
                 self.appender.offer_record(now, index, now);
@@ -211,11 +221,26 @@ impl WriterProcess<'_> {
         self.last_active_timeline = timelines.clone().next_back().or(self.last_active_timeline);
         self.appender.prefetch_timelines(timelines);
         for (id, event) in events {
-            if let WriterEvent::Committed { commit_lsn, .. } = event {
-                self.probes
-                    .handle_commit(now, &self.read_thread, id, commit_lsn);
+            match event {
+                WriterEvent::Committed { commit_lsn, .. } => {
+                    (self.probes).handle_commit(now, &self.read_thread, id, commit_lsn)
+                }
+                WriterEvent::Opened { end_lsn, .. } => self.start_session_read(now, id, end_lsn),
+                _ => {}
             }
             self.appender.handle_event(now, id, event);
+        }
+    }
+
+    /// Reads a page of the previous session, as a database does when it starts.
+    fn start_session_read(&mut self, now: Micros, id: TimelineId, end_lsn: Lsn) {
+        let index = get_timeline_index(id);
+        let class = self.plan.get_class(&self.plan.timelines[index as usize]);
+        if class.session.is_some() && end_lsn > Lsn(0) && self.reads.len() < MAX_READ_COUNT {
+            let readers = self.read_thread.readers.clone();
+            let read = async move { readers.read_page(id, 0, end_lsn).await };
+            self.reads
+                .spawn_on(measure_read(now, index, read), &self.read_thread.runtime);
         }
     }
 

@@ -36,6 +36,8 @@ pub struct Report {
     #[serde(flatten)]
     pub resources: ResourceReport,
     #[serde(flatten)]
+    pub traffic: TrafficReport,
+    #[serde(flatten)]
     pub saturation: SaturationReport,
     /// The fields of a [`ClassReport`] for each class and phase of the load.
     #[serde(flatten)]
@@ -62,6 +64,10 @@ pub struct ClientReport {
     pub commit_in_faults_p99_ratio: Option<f64>,
     /// From when a record of an idle timeline was due until it was applied, the election included.
     pub idle_first_record_p99_ms: Option<f64>,
+    pub idle_first_record_in_faults_p99_ms: Option<f64>,
+    /// From when a timeline's creation was due until its first record was acknowledged.
+    pub creation_to_commit_p99_ms: Option<f64>,
+    pub creation_to_commit_in_faults_p99_ms: Option<f64>,
     pub log_reads: u64,
     pub page_reads: u64,
     pub reads_failed: u64,
@@ -146,6 +152,8 @@ pub struct ResourceReport {
     pub disk_excess_mib: Option<f64>,
     /// Bytes that log nodes wrote to their disks, over three times the acknowledged bytes.
     pub write_amplification: Option<f64>,
+    /// The same for the bytes that they read, including the read-back after the load.
+    pub read_amplification: Option<f64>,
     pub log_node_cores: Option<f64>,
     pub log_node_peak_rss_mib: Option<f64>,
     pub log_node_final_rss_mib: Option<f64>,
@@ -163,6 +171,20 @@ pub struct ResourceReport {
     pub gateway_peak_rss_mib: Option<f64>,
     pub writer_cores: Option<f64>,
     pub writer_peak_rss_mib: Option<f64>,
+}
+
+/// The use of the network, and of the recording store after the warmup.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct TrafficReport {
+    /// Bytes between the processes, except page reads, over the bytes acknowledged meanwhile.
+    pub network_amplification: Option<f64>,
+    /// The same between processes of different racks.
+    pub cross_rack_amplification: Option<f64>,
+    pub store_puts_per_second: Option<f64>,
+    pub store_gets_per_second: Option<f64>,
+    pub store_listings_per_second: Option<f64>,
+    /// Keys, of which one request can delete many.
+    pub store_deletions_per_second: Option<f64>,
 }
 
 impl Report {

@@ -164,6 +164,7 @@ impl Coordinator {
             tokio::try_join!(
                 faults,
                 self.run_churn(),
+                self.run_creations(),
                 self.report_totals(self.settings.totals_interval).map(Ok)
             )?;
             self.wait_for_writers().await;
@@ -214,6 +215,7 @@ impl Coordinator {
         opening
             .await
             .context("the writers did not open their timelines within convergence_timeout")?;
+        sleep(scenario.start_delay).await;
         let time = get_time() + START_DELAY;
         self.start_time.set(time);
         self.record_event(&RunEvent::LoadStarted { time });

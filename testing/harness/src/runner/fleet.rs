@@ -268,7 +268,8 @@ fn build_sample(
         cpu_seconds: usage.cpu_time.as_secs_f64(),
         rss_bytes: usage.rss_bytes,
         peak_rss_bytes: usage.peak_rss_bytes,
-        written_bytes: io.map_or(0, |io| io.write_bytes),
+        written_bytes: io.as_ref().map_or(0, |io| io.write_bytes),
+        read_bytes: io.map_or(0, |io| io.read_bytes),
         disk_bytes: files
             .iter()
             .map(|(_, metadata)| metadata.blocks() * 512)

@@ -12,6 +12,7 @@ mod read_back;
 mod retry;
 mod store;
 mod timelines;
+mod traffic;
 mod transfer;
 mod writers;
 
@@ -83,11 +84,17 @@ pub async fn run_scenario(settings: RunSettings) -> Result<()> {
         Coordinator::connect(&settings, &evidence_directory, client_settings, manifest).await?;
     coordinator.writers.borrow_mut().gateway_addresses = fleet.assign_gateways(&scenario);
     let injector = Injector::install(&fleet, &coordinator)?;
+    ensure!(
+        !scenario.measure_traffic || injector.links.is_none(),
+        "measure_traffic excludes faults of links, whose proxy hides the senders"
+    );
     let run = async {
         (settings.report_progress)("starting the nodes");
         start_nodes(&fleet, &scenario).await?;
-        let schedule =
-            async { tokio::try_join!(injector.run_schedule(), injector.run_changes()).map(drop) };
+        let schedule = async {
+            let traffic = fleet.measure_traffic(&coordinator);
+            tokio::try_join!(traffic, injector.run_schedule(), injector.run_changes()).map(drop)
+        };
         coordinator.run_load(schedule).await?;
         wait_for_reclamation(&fleet, &coordinator).await
     };

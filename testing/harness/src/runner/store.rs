@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::store_service::{RequestMethod, RequestOutcome, StoreService, StoreServiceSettings};
+use crate::store_service::{StoreService, StoreServiceSettings};
 
 /// A [`StoreService`] whose requests the checker can read.
 pub struct RecordingStore {
@@ -27,14 +27,12 @@ impl RecordingStore {
         Ok(Self { service, file })
     }
 
-    /// Appends the requests since the last call, except polls for an object that does not exist.
+    /// Appends the requests since the last call.
     pub fn write_records(&self) -> Result<()> {
         let mut output = BufWriter::new(&self.file);
         for record in self.service.take_records() {
-            if (record.method, record.outcome) != (RequestMethod::Get, RequestOutcome::NotFound) {
-                serde_json::to_writer(&mut output, &record)?;
-                output.write_all(b"\n")?;
-            }
+            serde_json::to_writer(&mut output, &record)?;
+            output.write_all(b"\n")?;
         }
         ensure!(
             self.service.get_dropped_record_count() == 0,

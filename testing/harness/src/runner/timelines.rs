@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use walbroker_catalog::{Catalog, ShardServers, TimelineRequest, TimelineSpec};
 use walbroker_core::TenantId;
@@ -142,25 +143,17 @@ impl Coordinator {
             let Some(lifetime) = &timeline.lifetime else {
                 continue;
             };
-            // Creation runs one step early, so that it does not delay the first record.
-            steps
-                .entry(lifetime.start.saturating_sub(CHURN_STEP))
-                .or_default()[0]
-                .push(timeline);
+            if self.plan.get_class(timeline).creation.is_none() {
+                // Creation runs one step early, so that it does not delay the first record.
+                let offset = lifetime.start.saturating_sub(CHURN_STEP);
+                steps.entry(offset).or_default()[0].push(timeline);
+            }
             steps.entry(lifetime.end).or_default()[1].push(timeline);
         }
         for (&offset, [created, deleted]) in steps.range(..self.plan.scenario.duration) {
             sleep_until(self.get_time_at(offset)).await;
             for timelines in created.chunks(walbroker_remote_store::MAX_CHANGES_PER_COMMIT) {
-                self.commit_with_retries(
-                    async || {
-                        self.create_timelines(timelines.iter().copied())
-                            .await
-                            .map(drop)
-                    },
-                    |catalog| catalog.get_timeline(timelines[0].id).is_some(),
-                )
-                .await?;
+                self.create_with_retries(timelines).await?;
             }
             if !deleted.is_empty() {
                 let (indexes, ids): (Vec<_>, Vec<_>) = deleted
@@ -182,6 +175,40 @@ impl Coordinator {
             }
         }
         Ok(())
+    }
+
+    /// Creates each timeline of the classes with `creation` when it is due, whatever the others do.
+    pub(super) async fn run_creations(&self) -> Result<()> {
+        let timelines = self.plan.timelines.iter();
+        let mut creations: Vec<_> = timelines
+            .filter(|timeline| self.plan.get_class(timeline).creation.is_some())
+            .filter_map(|timeline| Some((timeline.lifetime.as_ref()?.start, timeline)))
+            .collect();
+        creations.sort_by_key(|creation| creation.0);
+        let due_timelines = stream::iter(creations).then(async |(offset, timeline)| {
+            // A timer takes a millisecond, even if its time has passed.
+            if get_time() < self.get_time_at(offset) {
+                sleep_until(self.get_time_at(offset)).await;
+            }
+            Ok(timeline)
+        });
+        due_timelines
+            .try_for_each_concurrent(None, async |timeline| {
+                self.create_with_retries(&[timeline]).await
+            })
+            .await
+    }
+
+    async fn create_with_retries(&self, timelines: &[&TimelinePlan]) -> Result<()> {
+        self.commit_with_retries(
+            async || {
+                self.create_timelines(timelines.iter().copied())
+                    .await
+                    .map(drop)
+            },
+            |catalog| catalog.get_timeline(timelines[0].id).is_some(),
+        )
+        .await
     }
 
     /// Repeats `commit` after a transient error, until the run's deadline. Such an attempt may still

@@ -28,6 +28,11 @@ pub struct Scenario {
     /// How long the fleet may take to converge after the load has ended.
     #[serde(with = "humantime_serde")]
     pub convergence_timeout: Duration,
+    /// The time between the prefill and the load, in which idle timelines can hibernate.
+    #[serde(with = "humantime_serde")]
+    pub start_delay: Duration,
+    /// Whether to count the bytes between the processes, from the warmup until the first fault.
+    pub measure_traffic: bool,
     /// The number of timelines on which `get_page` follows acknowledgements, for the read stall.
     pub probed_timelines: u32,
     pub fleet: Fleet,
@@ -49,6 +54,8 @@ impl Default for Scenario {
             warmup: Duration::from_secs(1),
             recovery_time: Duration::from_secs(3),
             convergence_timeout: Duration::from_secs(90),
+            start_delay: Duration::ZERO,
+            measure_traffic: false,
             probed_timelines: 0,
             fleet: Fleet::default(),
             load: LoadSettings::default(),
@@ -170,10 +177,17 @@ pub struct TimelineClass {
     pub segment_size: Option<ByteSize>,
     /// Whether each timeline fills a random part of its first segment before the load starts.
     pub prefill: bool,
+    /// The number of records that each timeline appends before the load starts.
+    pub initial_records: u32,
     /// The exact log size at which each timeline stops.
     pub log_size: Option<ByteSize>,
     /// Whether the timelines have no writer between records, so that a new one opens for each.
     pub idle: bool,
+    /// Replaces each record of an `idle` class.
+    pub session: Option<Session>,
+    /// The timelines are created evenly over this period, each by its own request and with a first
+    /// record that is due at the same time.
+    pub creation: Option<Period>,
     /// How often each timeline's writer is abandoned, with its appends in flight, for a new one.
     #[serde(with = "humantime_serde")]
     pub writer_restart_interval: Option<Duration>,
@@ -196,6 +210,13 @@ pub struct TimelineClass {
     pub writers: Vec<u32>,
 }
 
+impl TimelineClass {
+    /// Returns the number of records that each arrival brings.
+    pub fn get_session_record_count(&self) -> u32 {
+        self.session.map_or(1, |session| session.records)
+    }
+}
+
 impl Default for TimelineClass {
     fn default() -> Self {
         Self {
@@ -210,8 +231,11 @@ impl Default for TimelineClass {
             pages: 4,
             segment_size: None,
             prefill: false,
+            initial_records: 0,
             log_size: None,
             idle: false,
+            session: None,
+            creation: None,
             writer_restart_interval: None,
             lifetime: None,
             replicas: None,
@@ -223,6 +247,25 @@ impl Default for TimelineClass {
             writers: Vec::new(),
         }
     }
+}
+
+/// One opening of an idle timeline, with a page read and a series of records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Session {
+    pub records: u32,
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+}
+
+/// A part of the load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Period {
+    #[serde(with = "humantime_serde")]
+    pub at: Duration,
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
 }
 
 /// The distribution of the time between two records of a timeline.

@@ -246,6 +246,22 @@ impl Scenario {
             class.gateway || !writers.iter().any(|&index| self.uses_gateways(index)),
             "it shares a writer process with a class that has gateway = true: give one of them its own writers"
         );
+        if let Some(session) = class.session {
+            ensure!(class.idle, "session needs idle = true");
+            ensure!(session.records > 0, "session.records is 0");
+            validate_duration("session.interval", session.interval)?;
+        }
+        if let Some(creation) = class.creation {
+            ensure!(
+                creation.at.saturating_add(creation.duration) <= self.duration,
+                "creation ends after the load's duration of {:?}",
+                self.duration
+            );
+        }
+        ensure!(
+            class.initial_records == 0 || (class.creation.is_none() && class.lifetime.is_none()),
+            "initial_records excludes creation and lifetime"
+        );
         class
             .lifetime
             .map_or(Ok(()), |lifetime| validate_duration("lifetime", lifetime))?;

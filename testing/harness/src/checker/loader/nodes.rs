@@ -185,8 +185,13 @@ impl Loader<'_> {
     pub(super) fn load_store_requests(&self, source: &Source) -> Result<()> {
         let mut store = StoreEvidence::default();
         read_json_lines(&source.path, |record: RequestRecord| {
+            let time = source.convert_nanos(record.received_nanos);
+            store.requests.push((time, record.method));
+            if (record.method, record.outcome) == (RequestMethod::Get, RequestOutcome::NotFound) {
+                return;
+            }
             store.lags.extend(record.lag_micros.map(|duration| Lag {
-                time: source.convert_nanos(record.received_nanos),
+                time,
                 duration,
                 sample_count: 1,
             }));

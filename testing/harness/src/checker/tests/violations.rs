@@ -465,6 +465,7 @@ fn failures_of_processes_are_detected() {
         rss_bytes: 0,
         peak_rss_bytes: 0,
         written_bytes: 0,
+        read_bytes: 0,
         disk_bytes: (32 << 20) + 1,
     };
     for (expected, event) in [

@@ -43,7 +43,7 @@ impl TimelineCheck<'_> {
                         ),
                     );
                 }
-                self.measure_commit(record.due_time..record.time, record.end_lsn - lsn);
+                self.measure_commit(record.due_time..record.time, lsn..record.end_lsn);
                 lsn = record.end_lsn;
             }
             self.tally.counts[Count::AcknowledgedRecords] += opening.acknowledgements.len() as u64;
@@ -68,23 +68,27 @@ impl TimelineCheck<'_> {
             .filter(|_| replicas.len() >= 3 && self.evidence.deletion_time.is_none())
     }
 
-    fn measure_commit(&mut self, period: Range<Micros>, byte_count: u64) {
+    fn measure_commit(&mut self, period: Range<Micros>, range: Range<Lsn>) {
         if let Some(tally) = self.get_class_tally(period.start) {
             tally.commit_latencies.add_sample(period.end - period.start);
         }
         if let Some(tally) = self.get_class_tally(period.end) {
             tally.record_count += 1;
-            tally.byte_count += byte_count;
+            tally.byte_count += range.end - range.start;
+        }
+        if self.windows.traffic.contains(&period.end) {
+            self.tally.counts[Count::AcknowledgedBytesInTraffic] += range.end - range.start;
         }
         let class = self.run.plan.get_class(self.plan);
         // The wait of an idle timeline includes an election, and that of a throttled one is intended.
         let is_throttled = class.allow_refusal || class.allow_overflow;
-        if self.windows.measured.contains(&period.start) && !class.idle && !is_throttled {
-            let delay = if self.windows.overlaps_fault(&period) {
-                Delay::CommitInFaults
-            } else {
-                Delay::Commit
-            };
+        let delays = if class.creation.is_some() {
+            (range.start == Lsn(0)).then_some([Delay::Creation, Delay::CreationInFaults])
+        } else {
+            (!class.idle && !is_throttled).then_some([Delay::Commit, Delay::CommitInFaults])
+        };
+        if let Some(delays) = delays.filter(|_| self.windows.measured.contains(&period.start)) {
+            let delay = delays[usize::from(self.windows.overlaps_fault(&period))];
             self.tally.delays[delay].add_sample(period.end - period.start);
         }
     }

@@ -99,7 +99,13 @@ impl TimelineCheck<'_> {
         if let Some(tally) = self.get_class_tally(record.due_time) {
             tally.delivery_delays.add_sample(delay);
         }
-        if self.windows.overlaps_fault(&(record.due_time..period.end)) {
+        let is_in_fault = self.windows.overlaps_fault(&(record.due_time..period.end));
+        if self.is_wake_up(record) {
+            let delays = [Delay::IdleFirstRecord, Delay::IdleFirstRecordInFaults];
+            self.tally.delays[delays[usize::from(is_in_fault)]]
+                .add_sample(period.end - record.due_time);
+        }
+        if is_in_fault {
             self.tally.delays[Delay::DeliveryInFaults].add_sample(delay);
             self.tally.counts[Count::StreamedDuringFaults] += u64::from(
                 self.windows
@@ -107,10 +113,17 @@ impl TimelineCheck<'_> {
             );
         } else {
             self.tally.delays[Delay::Delivery].add_sample(delay);
-            if self.run.plan.get_class(self.plan).idle {
-                self.tally.delays[Delay::IdleFirstRecord].add_sample(period.end - record.due_time);
-            }
         }
+    }
+
+    fn is_wake_up(&self, record: &Acknowledgement) -> bool {
+        let class = self.run.plan.get_class(self.plan);
+        let mut first_records =
+            (self.evidence.openings.iter()).filter_map(|opening| opening.acknowledgements.first());
+        class.idle
+            && class.creation.is_none()
+            && (class.session.is_none()
+                || first_records.any(|first| first.end_lsn == record.end_lsn))
     }
 
     /// Returns the periods of the faults that hit a source or a page server of the timeline.
