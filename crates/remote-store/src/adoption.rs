@@ -3,7 +3,7 @@
 //! The previous store is retired before the new one becomes writable, so an interruption never leaves
 //! two writable stores. Every function may be repeated.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutMode;
@@ -50,6 +50,8 @@ impl RemoteStore {
         });
         if is_copy && !is_adopted {
             self.require_complete_copy(previous).await?;
+        } else if !is_adopted {
+            self.require_log_of(previous).await?;
         }
         let was_retired = (record.successor.replace(self.resolve_name().await)).is_some();
         previous
@@ -171,19 +173,13 @@ impl RemoteStore {
     /// are the only objects that a node overwrites and relies on.
     async fn require_complete_copy(&self, previous: &Self) -> Result<(), StoreError> {
         let mut prefixes = vec![CATALOG_PREFIX.to_owned(), COUNTERS_PREFIX.to_owned()];
-        // One listing for each timeline, shard and node bounds the memory.
         for prefix in [SEGMENTS_PREFIX, CHECKPOINTS_PREFIX, TAILS_PREFIX] {
-            let names = previous.list_directories(prefix).await?.into_iter();
-            let names = names.filter(|name| name != "probes");
-            prefixes.extend(names.map(|name| format!("{prefix}{name}/")));
+            prefixes.extend(previous.list_child_prefixes(prefix).await?);
         }
-        let (difference_count, first_key) = stream::iter(&prefixes)
-            .map(|prefix| self.list_differing_keys(previous, prefix))
-            .buffered(MAX_PARALLEL_REQUESTS)
-            .try_fold((0, None), async |(count, first_key), keys| {
-                Ok((count + keys.len(), first_key.or(keys.into_iter().next())))
-            })
-            .await?;
+        let (difference_count, first_key) = count_keys(&prefixes, |prefix| {
+            self.list_differing_keys(previous, prefix)
+        })
+        .await?;
         let location = previous.get_location();
         if let Some(key) = first_key {
             return Err(self.create_adoption_error(format!(
@@ -200,6 +196,33 @@ impl RemoteStore {
             )));
         }
         Ok(())
+    }
+
+    /// Fails if only `previous` has some log bytes, because a recovery would list them as gone. An
+    /// object of another size passes: the backup may be its repair.
+    async fn require_log_of(&self, previous: &Self) -> Result<(), StoreError> {
+        let prefixes = previous.list_child_prefixes(SEGMENTS_PREFIX).await?;
+        let (missing_count, first_key) = count_keys(&prefixes, async |prefix| {
+            let (objects, expected_objects) =
+                tokio::try_join!(self.list_objects(prefix), previous.list_objects(prefix))?;
+            let keys = BTreeSet::from_iter(objects.into_iter().map(|object| object.key));
+            let expected_keys = expected_objects.into_iter().map(|object| object.key);
+            Ok(expected_keys.filter(|key| !keys.contains(key)).collect())
+        })
+        .await?;
+        let location = previous.get_location();
+        first_key.map_or(Ok(()), |key| {
+            Err(self.create_adoption_error(format!(
+                "{missing_count} objects under {SEGMENTS_PREFIX} exist only in {location}, such as {key}. Copy them first, or omit --from to do without them"
+            )))
+        })
+    }
+
+    /// One listing for each timeline, shard or node under `prefix` bounds the memory.
+    async fn list_child_prefixes(&self, prefix: &str) -> Result<Vec<String>, StoreError> {
+        let names = self.list_directories(prefix).await?.into_iter();
+        let names = names.filter(|name| name != "probes");
+        Ok(names.map(|name| format!("{prefix}{name}/")).collect())
     }
 
     async fn list_differing_keys(
@@ -240,4 +263,18 @@ impl RemoteStore {
         let store = self.get_location().to_owned();
         StoreError::AdoptionRefused { store, reason }
     }
+}
+
+/// Returns how many keys `list_keys` yields for all `prefixes`, and the first.
+async fn count_keys<'a, F: Future<Output = Result<Vec<String>, StoreError>>>(
+    prefixes: &'a [String],
+    list_keys: impl FnMut(&'a String) -> F,
+) -> Result<(usize, Option<String>), StoreError> {
+    stream::iter(prefixes)
+        .map(list_keys)
+        .buffered(MAX_PARALLEL_REQUESTS)
+        .try_fold((0, None), async |(count, first_key), keys| {
+            Ok((count + keys.len(), first_key.or(keys.into_iter().next())))
+        })
+        .await
 }

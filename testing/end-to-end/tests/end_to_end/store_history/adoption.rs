@@ -169,9 +169,15 @@ async fn backup_in_a_new_location_needs_an_adoption_and_the_recovery_of_each_dis
     expect_failure(recovery, COPY_MESSAGE).await;
     assert!(read_objects(&backup) == objects);
 
-    let mut adoption = build_adoption(&cluster, &backup, &store);
-    adoption.arg("--restored");
-    expect_success(adoption, b"").await;
+    let build_restore = || {
+        let mut adoption = build_adoption(&cluster, &backup, &store);
+        adoption.arg("--restored");
+        adoption
+    };
+    let prefix = format_segment_prefix(log.timeline);
+    expect_failure(build_restore(), &format!("such as {prefix}")).await;
+    std::fs::remove_dir_all(store.join(prefix)).unwrap();
+    expect_success(build_restore(), b"").await;
     for report in recover_twice(&cluster, &LOG_NODES).await {
         assert!(report.contains("no committed byte"), "{report}");
     }
