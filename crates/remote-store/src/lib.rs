@@ -60,6 +60,7 @@ cfg_if::cfg_if! {
         mod replica_summaries;
         mod request_errors;
         mod retry;
+        mod segment_confirmation;
         mod segment_gaps;
         mod segments;
         mod settings;

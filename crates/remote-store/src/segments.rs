@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::keys::{format_checksums_key, format_segment_key};
 use crate::retry::retry_corrupt_read;
 use crate::store::ObjectPart;
-use crate::{CreateOutcome, RemoteStore, StoreError};
+use crate::{CreateOutcome, ObjectReference, RemoteStore, StoreError};
 
 const CHECKSUMS_ATTRIBUTE: Attribute =
     Attribute::Metadata(std::borrow::Cow::Borrowed("walbroker-checksums-v1"));
@@ -153,7 +153,12 @@ impl RemoteStore {
             let offsets = lsn - segment.start..end_lsn - segment.start;
             let key = format_segment_key(timeline, index);
             let read = || self.read_segment_part(&key, segment_size, offsets.clone());
-            parts.push(retry_corrupt_read(read).await?);
+            let (data, digest) = retry_corrupt_read(read).await?;
+            let object = ObjectReference { key, digest };
+            self.get_segment_confirmation()
+                .confirm_segment(object)
+                .await?;
+            parts.push(data);
             lsn = end_lsn;
         }
         Ok(match parts.as_slice() {
@@ -209,12 +214,13 @@ impl RemoteStore {
         Ok(true)
     }
 
+    /// Also returns the digest of the whole segment.
     async fn read_segment_part(
         &self,
         key: &str,
         segment_size: SegmentSize,
         offsets: Range<u64>,
-    ) -> Result<Bytes, StoreError> {
+    ) -> Result<(Bytes, ObjectDigest), StoreError> {
         let block_bytes = get_block_bytes(segment_size);
         let first_block = offsets.start / block_bytes;
         let aligned = first_block * block_bytes..offsets.end.next_multiple_of(block_bytes);
@@ -243,8 +249,12 @@ impl RemoteStore {
                 format!("checksum mismatch in bytes {aligned:?}"),
             ));
         }
-        Ok(part.data.slice(
-            (offsets.start - aligned.start) as usize..(offsets.end - aligned.start) as usize,
-        ))
+        let digest = ObjectDigest {
+            byte_count: part.object_bytes,
+            checksum: hash_checksums(&checksums, 0),
+        };
+        let range =
+            (offsets.start - aligned.start) as usize..(offsets.end - aligned.start) as usize;
+        Ok((part.data.slice(range), digest))
     }
 }

@@ -36,6 +36,7 @@ use crate::identity::IdentityState;
 use crate::keys::PROBES_PREFIX;
 use crate::pending_uploads::PendingUploads;
 use crate::permissions::put_file;
+use crate::segment_confirmation::SegmentConfirmation;
 use crate::segments::MAX_COMPARISON_BYTES;
 use crate::{StoreError, StoreSettings, Suspension};
 
@@ -104,6 +105,7 @@ struct Shared {
     validation: OnceCell<StoreDefects>,
     /// One for each byte that comparisons of stored segments may hold in memory.
     comparison_permits: Semaphore,
+    segment_confirmation: SegmentConfirmation,
     pending_uploads: PendingUploads,
 }
 
@@ -167,6 +169,7 @@ impl RemoteStore {
             suspension: Suspension::default(),
             page_list_budget: PageListBudget::default(),
             validation: OnceCell::new(),
+            segment_confirmation: SegmentConfirmation::default(),
             comparison_permits: Semaphore::new(MAX_COMPARISON_BYTES as usize),
             pending_uploads: PendingUploads::default(),
         };
@@ -211,6 +214,10 @@ impl RemoteStore {
 
     pub(crate) fn get_pending_uploads(&self) -> &PendingUploads {
         &self.shared.pending_uploads
+    }
+
+    pub(crate) fn get_segment_confirmation(&self) -> &SegmentConfirmation {
+        &self.shared.segment_confirmation
     }
 
     pub(crate) fn get_comparison_permits(&self) -> &Semaphore {

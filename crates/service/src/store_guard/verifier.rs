@@ -29,6 +29,8 @@ use super::recent_segments::RecentSegments;
 
 /// Covers a verifier's read at the default `store_timeout`.
 pub(super) const ROUND_TIMEOUT: Duration = Duration::from_secs(6);
+/// The longest delay that silent nodes add to the upload or the first read of a segment.
+const MISS_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this time a writer stores the object again.
 pub(super) const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// However short its timeout, a round reaches this many verifiers.
@@ -228,13 +230,28 @@ impl ObjectVerifier {
         })
     }
 
-    /// Fails if other log nodes miss the segment `object`, which this process has stored, as they do
-    /// when it reaches an exact copy of the store. Silent nodes do not stop an upload.
+    /// Makes each segment that this process reads from its store pass [`Self::require_no_miss`].
+    pub fn confirm_segment_reads(self: &Arc<Self>) {
+        let weak_verifier = Arc::downgrade(self);
+        let store = self.catalog.get_store();
+        store.require_segment_confirmation(Box::new(move |object| {
+            let verifier = weak_verifier.upgrade();
+            Box::pin(async move {
+                match verifier {
+                    Some(verifier) => verifier.require_no_miss(&object).await,
+                    None => Err(StoreError::Unverified { key: object.key }),
+                }
+            })
+        }));
+    }
+
+    /// Fails if other log nodes miss the segment `object`, which this process has stored or read, as
+    /// they do when it reaches an exact copy of the store. Silent nodes stop no upload or read.
     pub async fn require_no_miss(&self, object: &ObjectReference) -> Result<(), StoreError> {
         if self.is_backing_off() {
             return Ok(());
         }
-        let round = self.ask_verifiers(object, Some(0), ROUND_TIMEOUT).await;
+        let round = self.ask_verifiers(object, None, MISS_TIMEOUT).await;
         if round.has_miss && round.result != VerificationResult::Verified {
             self.catalog.get_store().get_suspension().request_check();
             return Err(StoreError::Unverified {
@@ -579,6 +596,17 @@ mod tests {
             for _ in 0..2 {
                 assert_eq!(verifier.confirm_segment(&object, 0).await.is_ok(), expected);
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn uploaded_segment_counts_unless_log_nodes_miss_it() {
+        for (delay_ms, has_object, expected) in
+            [(0, true, true), (0, false, false), (1_000_000, false, true)]
+        {
+            let mocks = (0..2).map(|_| build_mock(delay_ms, has_object, true));
+            let (verifier, object, _directory) = start_fleet(true, mocks).await;
+            assert_eq!(verifier.require_no_miss(&object).await.is_ok(), expected);
         }
     }
 

@@ -220,6 +220,15 @@ async fn suspended_node_serves_no_segment_of_the_copy() {
 
 #[tokio::test]
 async fn node_serves_no_segment_of_a_diverged_copy_before_it_is_suspended() {
+    let fixture = Fixture::start().await;
+    fixture.diverge_copy().await;
+    fixture.redirect_segments(1);
+    assert!(!fixture.is_copy_served().await);
+    fixture.log.verify_content(&fixture.client, 0).await;
+}
+
+#[tokio::test]
+async fn node_serves_no_segment_of_a_staging_copy_before_it_is_suspended() {
     let fixture = Fixture::start_with_copy(false).await;
     fixture.redirect_to_staging_copy().await;
     assert!(!fixture.is_copy_served().await);

@@ -1,0 +1,42 @@
+//! An exact copy of the store has the same identity, and a changed one has valid checksums. Only
+//! another node's store can show that a segment comes from such a copy.
+
+use std::sync::OnceLock;
+
+use futures::future::BoxFuture;
+use quick_cache::sync::Cache;
+
+use crate::{ObjectReference, RemoteStore, StoreError};
+
+/// Above the number of segments that a node reads at a time.
+const MAX_CONFIRMED_COUNT: usize = 4096;
+
+type ConfirmSegment =
+    Box<dyn Fn(ObjectReference) -> BoxFuture<'static, Result<(), StoreError>> + Send + Sync>;
+
+/// By key and checksum.
+type ConfirmedSegments = Cache<(String, u64), ()>;
+
+#[derive(Default)]
+pub(crate) struct SegmentConfirmation(OnceLock<(ConfirmSegment, ConfirmedSegments)>);
+
+impl SegmentConfirmation {
+    /// The concurrent and later reads of one content share one confirmation.
+    pub(crate) async fn confirm_segment(&self, object: ObjectReference) -> Result<(), StoreError> {
+        let Some((confirm_segment, confirmed)) = self.0.get() else {
+            return Ok(());
+        };
+        let key = (object.key.clone(), object.digest.checksum);
+        let confirmation = async { confirm_segment(object).await };
+        confirmed.get_or_insert_async(&key, confirmation).await
+    }
+}
+
+impl RemoteStore {
+    /// Makes [`Self::read_segment_range`] fail unless `confirm_segment` accepts each segment that it
+    /// has read. Only the first call has an effect.
+    pub fn require_segment_confirmation(&self, confirm_segment: ConfirmSegment) {
+        let state = (confirm_segment, Cache::new(MAX_CONFIRMED_COUNT));
+        _ = self.get_segment_confirmation().0.set(state);
+    }
+}
