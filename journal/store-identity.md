@@ -79,4 +79,19 @@ The deletions cost this:
   segment aside. Discarding it on the peer's report would be safe within the fault model, but gives up the one rule that protects against an exact copy.
 - A replica that stopped before it learned of a segment's commit truncated it if its term was pruned, so it no longer replaced an object that the store
   had lost. [Longer histories](bug-unconfirmed-segment-discarded.md#in-060) have since fixed that.
-- A node whose name leads to a changed exact copy serves its segments until its next check, within a minute.
+- A node whose name leads to a changed exact copy served its segments until its next check, within a minute. See below.
+
+## Two corrections
+
+An independent review found that the deletion had gone too far: the test of a node on a changed exact copy had been given a staging copy instead.
+
+| Option | Verdict |
+|---|---|
+| Read the write counter beside each segment | Argued. A copy of the last minute has it, and so does one on which a clone has run. |
+| Bring back the digest ring | Argued. 65,535 digests cover no history, and it was 1,000 lines. |
+| **Ask the other nodes for each segment's digest once, as after an upload** | Built, with a cache of 4,096 digests. It adds a peer's GET of one byte to a segment's first read, and a second if the peers are silent. |
+
+A lone node can still not tell the two stores apart, which the fault model says. The test of 0.5.0 is back unchanged, and failed without the call.
+
+`store adopt --restored --from` retired a store that had the only copy of some segments, and the recovery then called them gone. It now refuses.
+Copying them itself was rejected: the old store may be the damaged one, and the operator's tools copy faster.
