@@ -189,7 +189,8 @@ impl LogNode {
                 let is_permitted_consumer =
                     |node| is_follower_request(replica, &body) && is_page_server(node);
                 authorize_request(replica, context, role, &body, is_permitted_consumer)?;
-                if matches!(role, SessionRole::Client { .. }) {
+                // Commands and probes ask for the state of timelines that nobody uses.
+                if matches!(role, SessionRole::Client { .. }) && tag != RequestTag::GetState {
                     replica.record_client_request(now);
                 }
                 dispatch_request(replica, context, session, role, body)
@@ -350,7 +351,7 @@ impl LogNode {
                 Response::Reply {
                     body: ReplyBody::RangeCompared(answer),
                     ..
-                } => self.handle_range_compared(peer, &answer),
+                } => self.handle_range_compared(peer, *answer),
                 Response::Reply { timeline, mut body } => {
                     if let ReplyBody::Fetched(fetched) = &mut body {
                         self.clear_outdated_claim(timeline, &mut fetched.state);

@@ -198,10 +198,10 @@ impl LogNode {
             .replicas
             .iter_replicas()
             .map(|replica| (replica.spec, replica.build_progress().start_lsn));
-        let hibernating = self
-            .hibernating
-            .iter_records()
-            .map(|(_, record)| (record.decode_metadata().spec, record.stored_range.start));
+        let hibernating = self.hibernating.iter_trimmed_records().map(|record| {
+            let replica = record.unpack();
+            (replica.metadata.spec, replica.get_trimmed_lsn())
+        });
         let ranges = awake.chain(hibernating).map(|(spec, trimmed_lsn)| {
             let [start, end] =
                 [spec.start_lsn, trimmed_lsn].map(|lsn| spec.segment_size.get_index(lsn));

@@ -357,7 +357,7 @@ impl LogNode {
             .request_read(context.now, session, &context.disk)
     }
 
-    /// Returns after how long another iteration can continue clients' work that this one has
+    /// Returns after how long another iteration can continue work that this one has
     /// deferred. `None` means after the next input.
     pub fn get_resume_delay(&mut self) -> Option<Duration> {
         let context = &mut self.context;
@@ -365,8 +365,9 @@ impl LogNode {
         {
             return Some(Duration::ZERO);
         }
-        let is_waiting =
-            context.admission.has_deferred_sessions() || context.reads.has_waiting_clients();
+        let is_waiting = context.admission.has_deferred_sessions()
+            || context.reads.has_waiting_clients()
+            || self.hibernating.has_waiting_answers();
         is_waiting.then_some(ADMISSION_POLL_INTERVAL)
     }
 
@@ -398,6 +399,7 @@ impl LogNode {
         }
         // Catch-up yields the disk to commits.
         if self.context.disk.get_unsynced_bytes() <= self.context.settings.transfer_bytes / 4 {
+            self.apply_waiting_answers();
             while let Some(timeline) = self.context.fetches.pop_urgent() {
                 self.update_replica(timeline, |replica, context| {
                     replica.admit_fetch(context, Priority::Urgent)

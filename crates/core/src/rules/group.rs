@@ -74,6 +74,13 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
+    /// What a node states for a group in which it has no replica.
+    pub const EMPTY: Self = Self {
+        is_verified: true,
+        exclusion: None,
+        state_transfer: None,
+    };
+
     /// Returns what both statuses state.
     fn intersect(self, other: Self) -> Self {
         Self {
@@ -191,6 +198,14 @@ impl ReplicaGroup {
         }
     }
 
+    /// Returns whether an answer with `peer_status` can match a replica. If every member's disk may be
+    /// damaged, equal logs prove nothing, and each replica must find out by itself whether it has lost bytes.
+    pub fn accepts_matches(&self, peer_status: GroupStatus) -> bool {
+        // A group that has enough answers is unverified only for lack of a verified one.
+        let reconciliation = self.reconciliation.as_ref();
+        peer_status.is_verified || reconciliation.is_none_or(|state| !state.has_enough_answers())
+    }
+
     /// Records the `status` that came with one answer of `peer`. Like an answer for one replica, it
     /// follows the peer's durable record of this node's generation.
     pub fn record_status(&mut self, peer: NodeId, status: GroupStatus) {
@@ -223,8 +238,12 @@ impl ReplicaGroup {
             reconciliation.record_answer(peer, &state);
             skip_member(reconciliation, &state);
         }
-        self.reconciliation
-            .take_if(|reconciliation| reconciliation.has_enough_answers());
+        // Like one replica with an empty log, a damaged disk needs a verified peer.
+        self.reconciliation.take_if(|reconciliation| {
+            reconciliation.has_enough_answers()
+                && (reconciliation.cause != UnverifiedCause::DiskUnverified
+                    || reconciliation.has_verified_answer())
+        });
         if let Some(exclusion) = exclusion.filter(|_| self.reconciliation.is_none()) {
             let mut state_transfer = PeerStateTransfer::new(self.state_transfer);
             state_transfer.record_answer(self.node, exclusion, peer, &state);

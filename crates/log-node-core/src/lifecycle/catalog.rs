@@ -140,22 +140,18 @@ impl LogNode {
 
     /// With `previous`, the cost follows the changes and not the number of replicas.
     fn mark_outdated_timelines(&mut self, catalog: &Catalog, previous: Option<&Catalog>) {
-        let mut timelines = Vec::new();
-        if previous.is_none() {
+        let node = self.identity.node;
+        let timelines = if let Some(previous) = previous {
+            let specs = catalog.iter_changed_specs(previous);
+            let own_specs = specs.filter(|spec| spec.membership.contains(node));
+            own_specs.map(|spec| spec.id).collect()
+        } else {
+            let mut timelines = self
+                .hibernating
+                .list_differences(catalog.iter_node_timelines(node));
             timelines.extend(self.replicas.iter_replicas().map(|replica| replica.spec.id));
-            timelines.extend(
-                self.hibernating
-                    .iter_records()
-                    .map(|(timeline, _)| timeline),
-            );
-        }
-        let empty = Catalog::default();
-        let specs = catalog.iter_changed_specs(previous.unwrap_or(&empty));
-        timelines.extend(
-            specs
-                .filter(|spec| spec.membership.contains(self.identity.node))
-                .map(|spec| spec.id),
-        );
+            timelines
+        };
         self.outdated.timelines.extend(timelines.into_iter().rev());
     }
 
@@ -229,12 +225,8 @@ impl LogNode {
         if let (Some(record), Some(catalog)) =
             (self.hibernating.get_record(timeline), &self.applied_catalog)
         {
-            let spec = catalog.get_timeline(timeline);
-            if spec == Some(record.decode_metadata().spec) {
-                let context = &mut self.context;
-                return context
-                    .observations
-                    .track_timeline(context.now, timeline, spec.as_ref());
+            if catalog.get_timeline(timeline) == Some(record.decode_metadata().spec) {
+                return;
             }
             self.wake_replica(timeline);
         }

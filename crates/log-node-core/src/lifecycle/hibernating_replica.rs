@@ -5,8 +5,8 @@ use std::time::Duration;
 use walbroker_core::Instant;
 use walbroker_core::protocol::{Refusal, ReplicaState};
 
-use super::hibernation::Record;
-use super::metadata::{ReplicaMetadata, encode_metadata};
+use super::hibernation::IdleReplica;
+use super::metadata::ReplicaMetadata;
 use crate::Event;
 use crate::context::Context;
 use crate::replica::Replica;
@@ -69,33 +69,32 @@ impl Replica {
     }
 
     /// Releases everything but the disk's bytes. The caller stores the record.
-    pub(super) fn hibernate(mut self, context: &mut Context) -> (ReplicaMetadata, Record) {
+    pub(super) fn hibernate(mut self, context: &mut Context) -> IdleReplica {
         let metadata = ReplicaMetadata {
             hibernation_generation: Some(context.incarnation.generation),
             ..self.build_metadata(context.format_level)
         };
         self.release_resources(context, &Refusal::Hibernating);
-        let record = Record {
-            metadata: encode_metadata(&metadata),
+        let observations = &mut context.observations;
+        observations.track_timeline(context.now, self.spec.id, None);
+        IdleReplica {
+            metadata,
             stored_range: self.log.get_start_lsn()..self.acceptor.end_lsn,
             last_writer_time: self.last_writer_time,
-        };
-        (metadata, record)
+        }
     }
 
-    /// Restores a replica that has left its group with the status in `metadata`.
-    pub(crate) fn wake(
-        context: &mut Context,
-        index: ReplicaIndex,
-        metadata: ReplicaMetadata,
-        record: Record,
-    ) -> Self {
+    /// Restores a replica that has left its group with the status in its metadata.
+    pub(crate) fn wake(context: &mut Context, index: ReplicaIndex, idle: IdleReplica) -> Self {
+        let metadata = idle.metadata;
         let unverified_cause = metadata.unverified_cause;
         let has_restarted = metadata.hibernation_generation != Some(context.incarnation.generation);
-        let mut replica = Self::restore(context, index, metadata, Some(record.stored_range));
-        replica.last_writer_time = record.last_writer_time;
+        let mut replica = Self::restore(context, index, metadata, Some(idle.stored_range));
+        replica.last_writer_time = idle.last_writer_time;
         replica.activity = Activity::Woken(context.now);
         replica.streams.expire_epoch();
+        let observations = &mut context.observations;
+        observations.track_timeline(context.now, replica.spec.id, Some(&replica.spec));
         // Otherwise a restart would return it to the group, whose later comparisons have omitted it.
         replica.log.save_metadata(context);
         if let Some(cause) = unverified_cause {
@@ -113,6 +112,8 @@ impl Replica {
     pub(super) fn request_peer_promises(&mut self, context: &mut Context) {
         self.activity = Activity::Unmatched(context.now);
         context.request_peer_states(&self.spec);
+        // A peer may be awake only because it has missed the report of the last checkpoint.
+        self.publish_progress(context);
     }
 
     /// Copies the promises of `peer_state` after [`Self::request_peer_promises`]. No other exchange

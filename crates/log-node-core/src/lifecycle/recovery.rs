@@ -6,7 +6,7 @@ use walbroker_core::rules::UnverifiedCause;
 use walbroker_core::storage::{DiskVerification, StoredState};
 use walbroker_core::{ClusterId, Instant, NodeId};
 
-use super::hibernation::Record;
+use super::hibernation::IdleReplica;
 use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata};
 use crate::archive::offload::Offloader;
 use crate::context::Context;
@@ -86,16 +86,20 @@ impl LogNode {
                 .into_iter()
                 .chain([(identity.node, generation)]),
         );
+        let mut truncated_timelines = Vec::new();
         for stored in stored.timelines {
             let metadata = decode_metadata::<ReplicaMetadata>(&stored.metadata)?;
             let (context, stored_range) = (&mut node.context, stored.start_lsn..stored.end_lsn);
             if metadata.hibernation_generation.is_some() {
-                let record = Record {
-                    metadata: stored.metadata,
+                if metadata.acceptor.commit_lsn != stored_range.end {
+                    truncated_timelines.push(stored.timeline);
+                }
+                let replica = IdleReplica {
+                    metadata,
                     stored_range,
                     last_writer_time: now,
                 };
-                node.hibernating.restore_replica(context, &metadata, record);
+                node.hibernating.restore_replica(context, &replica);
             } else {
                 node.replicas.insert_replica(|index| {
                     Replica::restore(context, index, metadata, Some(stored_range))
@@ -116,11 +120,11 @@ impl LogNode {
         if let Some(cause) = unverified_cause {
             node.hibernating.mark_unverified(&mut node.context, cause);
         }
-        // After damage or a recovery, a record may describe a replica that has work to do.
-        if verification == DiskVerification::Damaged
-            || is_store_recovered
-            || settings.hibernation_delay.is_none()
-        {
+        for timeline in truncated_timelines {
+            node.wake_replica(timeline);
+        }
+        // A recovery discards checkpoints, so any replica may have bytes to stream again.
+        if is_store_recovered || settings.hibernation_delay.is_none() {
             node.wake_matching(usize::MAX, |_| true);
         }
         node.outdated.is_store_recovered = is_store_recovered;

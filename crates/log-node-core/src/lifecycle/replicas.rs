@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use walbroker_catalog::{ConsumerSpec, TimelineSpec};
-use walbroker_core::progress::LeasePromise;
 use walbroker_core::protocol::{Alarm, Refusal};
-use walbroker_core::rules::{Acceptor, PeerStateTransfer, Reconciliation, UnverifiedCause};
-use walbroker_core::{FormatLevel, LeaseEpoch, Lsn, Membership, NodeId, StreamEpoch};
+use walbroker_core::rules::{PeerStateTransfer, Reconciliation, UnverifiedCause};
+use walbroker_core::{FormatLevel, Lsn, Membership, NodeId, StreamEpoch};
 
 use super::hibernating_replica::Activity;
 use super::metadata::{ReplicaMetadata, encode_metadata};
@@ -29,27 +28,7 @@ impl Replica {
         spec: &TimelineSpec,
         unverified_cause: Option<UnverifiedCause>,
     ) -> Self {
-        let metadata = ReplicaMetadata {
-            format_level: context.format_level,
-            spec: *spec,
-            acceptor: Acceptor::new(spec.start_lsn),
-            lease: LeasePromise {
-                epoch: LeaseEpoch(1),
-                holder: Some(spec.first_uploader),
-            },
-            unverified_cause: None,
-            uploaded_lsn: spec.start_lsn,
-            page_durable_lsn: spec.start_lsn,
-            witnessed_lsn: spec.start_lsn,
-            stream_claim: 0,
-            extents: Vec::new(),
-            state_transfer: None,
-            may_have_writer_claim: false,
-            withheld_range: None,
-            hibernation_generation: None,
-            archived_lsn: Lsn::default(),
-            partial_range: None,
-        };
+        let metadata = ReplicaMetadata::new(context.format_level, spec);
         let mut replica = Self::restore(context, index, metadata, None);
         if spec.membership.replacement.is_some() {
             replica.change_membership(context, spec.membership);

@@ -13,9 +13,11 @@ use walbroker_core::protocol::{
 use walbroker_core::rules::GroupStatus;
 use walbroker_core::{Instant, NodeId, TimelineId};
 
+use super::record_map::RecordMap;
 use super::table::{Group, GroupKey};
 use crate::context::Context;
 use crate::disk_queue::Output;
+use crate::replica::Replica;
 use crate::replication::state_transfer::skip_absent_member;
 use crate::{LogNode, SessionId};
 
@@ -26,14 +28,20 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer discards the requests of a superseded session without an answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// Each answer wakes a bounded number of replicas, so this bounds the wake-ups per round trip.
-const MAX_REQUEST_COUNT: usize = 16;
+/// Covers the 16 parts of eight ranges, so a few hundred differences take some tens of round trips.
+const MAX_REQUEST_COUNT: usize = 128;
+/// A wiped disk differs in every replica. This rate takes about a fifth of the event loop.
+const MAX_WAKE_UPS_PER_SECOND: f64 = 20_000.0;
+/// Limits the time for which they delay a commit.
+const WAKE_UP_BURST_DURATION: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 struct ActiveComparison {
     id: u64,
     pending_ranges: Vec<KeyRange>,
     request_count: usize,
+    /// The part of `request_count` whose answers wait for the node's budget.
+    waiting_count: usize,
 }
 
 #[derive(Debug)]
@@ -75,7 +83,7 @@ impl Group {
         }
     }
 
-    fn start_due_comparisons(&mut self, context: &mut Context) {
+    fn start_due_comparisons(&mut self, context: &mut Context, records: &RecordMap) {
         let status = self.build_status(context);
         let due_state_transfer = status
             .exclusion
@@ -84,8 +92,8 @@ impl Group {
             let comparison = &mut self.comparisons[index];
             let peer = comparison.peer;
             let is_due = comparison.last_time.is_none_or(|time| {
-                if comparison.active.is_some() {
-                    context.now - time >= ANSWER_TIMEOUT
+                if let Some(active) = &comparison.active {
+                    active.waiting_count == 0 && context.now - time >= ANSWER_TIMEOUT
                 } else if !status.is_verified
                     || due_state_transfer.is_some_and(|due| due.partner == peer)
                 {
@@ -101,14 +109,15 @@ impl Group {
                     id: context.allocate_id(),
                     pending_ranges: vec![KeyRange::default()],
                     request_count: 0,
+                    waiting_count: 0,
                 });
                 self.status.start_comparison(peer, status.exclusion);
-                self.send_requests(context, index);
+                self.send_requests(context, records, index);
             }
         }
     }
 
-    fn send_requests(&mut self, context: &mut Context, index: usize) {
+    fn send_requests(&mut self, context: &mut Context, records: &RecordMap, index: usize) {
         let PeerComparison { peer, active, .. } = &mut self.comparisons[index];
         while let Some(active) = active
             && active.request_count < MAX_REQUEST_COUNT
@@ -121,36 +130,71 @@ impl Group {
                     comparison_id: active.id,
                     range,
                 },
-                digest: self.records.compute_digest(range),
+                digest: self.tree.compute_digest(records, range),
             }));
             let links = context.writer.links_mut();
             links.send_request(*peer, TimelineId::default(), request);
         }
     }
 
-    /// Returns the timelines that `peer` has not matched, unless the answer is obsolete.
+    /// Returns the comparison that `answer` of `peer` continues, unless that has ended.
+    fn find_comparison(
+        &mut self,
+        peer: NodeId,
+        answer: &RangeCompared,
+    ) -> Option<&mut ActiveComparison> {
+        let index = self.find_comparison_index(peer)?;
+        let active = self.comparisons[index].active.as_mut();
+        active.filter(|active| active.id == answer.target.comparison_id)
+    }
+
+    /// Returns the ranges that `answer` leaves to compare, and the timelines that it does not match.
+    fn resolve_answer(
+        &self,
+        records: &RecordMap,
+        answer: &RangeCompared,
+    ) -> (Vec<KeyRange>, Vec<TimelineId>) {
+        let no_match = RangeDifference::Digests(Vec::new());
+        let difference = if self.status.accepts_matches(answer.status) {
+            &answer.difference
+        } else {
+            &no_match
+        };
+        self.tree
+            .resolve_difference(records, answer.target.range, difference)
+    }
+
+    /// Counts the answer of `peer`, which has `status`, and requests the next ranges.
     fn record_answer(
         &mut self,
         context: &mut Context,
+        records: &RecordMap,
         peer: NodeId,
-        answer: &RangeCompared,
-    ) -> Option<Vec<TimelineId>> {
-        let index = self.find_comparison_index(peer)?;
-        let comparison = &mut self.comparisons[index];
-        let active = comparison
-            .active
-            .as_mut()
-            .filter(|active| active.id == answer.target.comparison_id)?;
-        active.request_count = active.request_count.checked_sub(1)?;
-        comparison.last_time = Some(context.now);
-        self.status.record_status(peer, answer.status);
-        let unmatched_timelines = self.records.resolve_difference(
-            answer.target.range,
-            &answer.difference,
-            &mut active.pending_ranges,
-        );
-        self.send_requests(context, index);
-        Some(unmatched_timelines)
+        status: GroupStatus,
+        parts: Vec<KeyRange>,
+    ) {
+        if let Some(index) = self.find_comparison_index(peer)
+            && let PeerComparison {
+                active: Some(active),
+                last_time,
+                ..
+            } = &mut self.comparisons[index]
+        {
+            active.request_count = active.request_count.saturating_sub(1);
+            active.pending_ranges.extend(parts);
+            *last_time = Some(context.now);
+            self.status.record_status(peer, status);
+            self.send_requests(context, records, index);
+        }
+    }
+
+    /// Abandons the comparison with `peer`. The next one is due at once, unless it has a `last_time`.
+    fn cancel_comparison(&mut self, peer: NodeId, last_time: Option<Instant>) {
+        if let Some(index) = self.find_comparison_index(peer) {
+            let comparison = &mut self.comparisons[index];
+            (comparison.last_time, comparison.active) = (last_time, None);
+            self.status.cancel_comparison(peer);
+        }
     }
 
     /// Ends the comparison with `peer` if every range has its answer.
@@ -201,7 +245,7 @@ impl LogNode {
     pub(crate) fn start_group_comparisons(&mut self) {
         if !self.context.is_excluded() {
             for group in self.hibernating.groups.values_mut() {
-                group.start_due_comparisons(&mut self.context);
+                group.start_due_comparisons(&mut self.context, &self.hibernating.records);
             }
         }
     }
@@ -209,11 +253,7 @@ impl LogNode {
     /// Requests are lost with their session, and the peer may have changed while there was none.
     pub(crate) fn restart_group_comparisons(&mut self, peer: NodeId) {
         for group in self.hibernating.groups.values_mut() {
-            if let Some(index) = group.find_comparison_index(peer) {
-                let comparison = &mut group.comparisons[index];
-                (comparison.last_time, comparison.active) = (None, None);
-                group.status.cancel_comparison(peer);
-            }
+            group.cancel_comparison(peer, None);
         }
     }
 
@@ -222,9 +262,11 @@ impl LogNode {
         let (status, difference) = match self.hibernating.groups.get(&target.members) {
             Some(group) => (
                 group.build_status(context),
-                group.records.find_difference(target.range, request.digest),
+                group
+                    .tree
+                    .find_difference(&self.hibernating.records, target.range, request.digest),
             ),
-            None => (GroupStatus::default(), RangeDifference::Digests(Vec::new())),
+            None => (GroupStatus::EMPTY, RangeDifference::Digests(Vec::new())),
         };
         let reply = ReplyBody::RangeCompared(Box::new(RangeCompared {
             target,
@@ -237,21 +279,59 @@ impl LogNode {
         context.emit_after(context.metadata_batch, output);
     }
 
-    pub(crate) fn handle_range_compared(&mut self, peer: NodeId, answer: &RangeCompared) {
-        let key = answer.target.members;
-        let group = self.hibernating.groups.get_mut(&key);
-        let Some(unmatched_timelines) = group
-            .filter(|_| !self.context.is_excluded())
-            .and_then(|group| group.record_answer(&mut self.context, peer, answer))
-        else {
+    pub(crate) fn handle_range_compared(&mut self, peer: NodeId, answer: RangeCompared) {
+        self.apply_answer(peer, answer, false);
+    }
+
+    /// Applies the answers that wake replicas, as far as the rate and the fetches in flight permit. The
+    /// delay is as safe as one of the network.
+    pub(crate) fn apply_waiting_answers(&mut self) {
+        while !self.hibernating.waiting_answers.is_empty()
+            && self.context.fetches.is_half_idle()
+            && self.hibernating.wake_up_budget.refill_tokens(
+                self.context.now,
+                MAX_WAKE_UPS_PER_SECOND,
+                WAKE_UP_BURST_DURATION,
+            ) > 0.0
+            && let Some((peer, answer)) = self.hibernating.waiting_answers.pop_front()
+        {
+            self.apply_answer(peer, answer, true);
+        }
+    }
+
+    fn apply_answer(&mut self, peer: NodeId, answer: RangeCompared, has_waited: bool) {
+        let (context, table, key) = (
+            &mut self.context,
+            &mut self.hibernating,
+            answer.target.members,
+        );
+        let Some(group) = table.groups.get_mut(&key) else {
             return;
         };
+        if group.find_comparison(peer, &answer).is_none() {
+            return;
+        }
+        // An unverified peer can supply nothing to a verified group, and finds the differences itself.
+        let is_verified = group.status.get_unverified_cause().is_none();
+        if context.is_excluded() || (is_verified && !answer.status.is_verified) {
+            return group.cancel_comparison(peer, Some(context.now));
+        }
+        let (parts, unmatched_timelines) = group.resolve_answer(&table.records, &answer);
+        if let Some(active) = group.find_comparison(peer, &answer) {
+            if has_waited {
+                active.waiting_count -= 1;
+            } else if !unmatched_timelines.is_empty() {
+                active.waiting_count += 1;
+                return table.waiting_answers.push_back((peer, answer));
+            }
+        }
+        group.record_answer(context, &table.records, peer, answer.status, parts);
+        let wake_up_count = unmatched_timelines.len() as f64;
+        table.wake_up_budget.take_tokens(wake_up_count);
         for timeline in unmatched_timelines {
             mark_branch("comparison_woke_replica", true);
             self.wake_replica(timeline);
-            self.update_replica(timeline, |replica, context| {
-                replica.request_peer_promises(context)
-            });
+            self.update_replica(timeline, Replica::request_peer_promises);
         }
         if let Some(group) = self.hibernating.groups.get_mut(&key) {
             group.finish_comparison(&mut self.context, peer);

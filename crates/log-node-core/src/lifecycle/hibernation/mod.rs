@@ -5,8 +5,10 @@
 //! a group's status has, or follows, the write of every replica that has joined or left that group.
 
 mod comparison;
-mod digest_map;
+mod digest_tree;
 mod notices;
+mod record;
+mod record_map;
 mod table;
 
 use walbroker_core::TimelineId;
@@ -16,8 +18,10 @@ use walbroker_core::protocol::{RequestBody, SessionRole};
 use walbroker_core::storage::WriteOperation;
 
 pub(crate) use self::notices::ShardWatches;
-pub(crate) use self::table::{HibernationTable, Record};
+pub(crate) use self::record::IdleReplica;
+pub(crate) use self::table::HibernationTable;
 use super::catalog::MAX_CHANGES_PER_TICK;
+use super::metadata::encode_metadata;
 use crate::LogNode;
 use crate::authorization::is_visible;
 use crate::replica::Replica;
@@ -26,7 +30,8 @@ use crate::replica_table::Slice;
 impl LogNode {
     /// Returns the progress of the replica of `timeline` if it hibernates, and so publishes none.
     pub fn find_hibernating_progress(&self, timeline: TimelineId) -> Option<Progress> {
-        self.hibernating.find_progress(&self.context, timeline)
+        let replica = self.hibernating.find_replica(&self.context, timeline)?;
+        Some(replica.build_progress())
     }
 
     /// Lets the idle replicas of `slice` hibernate. Under disk pressure, those with bytes on the disk
@@ -35,8 +40,8 @@ impl LogNode {
         let has_pressure = self.has_disk_pressure();
         if has_pressure && self.hibernating.get_retained_bytes() > 0 {
             mark_branch("disk_pressure_woke_replica", true);
-            self.wake_matching(MAX_CHANGES_PER_TICK, |record| {
-                record.get_retained_bytes() > 0
+            self.wake_matching(MAX_CHANGES_PER_TICK, |replica| {
+                replica.get_retained_bytes() > 0
             });
         }
         self.start_group_comparisons();
@@ -77,17 +82,17 @@ impl LogNode {
     /// Does nothing unless the replica of `timeline` hibernates.
     pub(crate) fn wake_replica(&mut self, timeline: TimelineId) {
         let context = &mut self.context;
-        let Some((metadata, record)) = self.hibernating.remove_replica(context, timeline) else {
+        let Some(idle) = self.hibernating.remove_replica(context, timeline) else {
             return;
         };
         mark_branch("replica_woke", true);
         mark_branch(
             "unverified_replica_woke",
-            metadata.unverified_cause.is_some(),
+            idle.metadata.unverified_cause.is_some(),
         );
         let catalog = self.applied_catalog.as_ref();
         self.replicas.insert_replica(|index| {
-            let mut replica = Replica::wake(context, index, metadata, record);
+            let mut replica = Replica::wake(context, index, idle);
             replica.consumer_node =
                 catalog.and_then(|catalog| catalog.get_consumer_node(replica.spec.consumer));
             replica
@@ -95,10 +100,14 @@ impl LogNode {
     }
 
     /// Wakes up to `max_count` replicas. It visits every record until it has found them.
-    pub(super) fn wake_matching(&mut self, max_count: usize, predicate: impl Fn(&Record) -> bool) {
+    pub(super) fn wake_matching(
+        &mut self,
+        max_count: usize,
+        predicate: impl Fn(&IdleReplica) -> bool,
+    ) {
         let records = self.hibernating.iter_records();
-        let matches = records.filter(|(_, record)| predicate(record));
-        for timeline in Vec::from_iter(matches.map(|(timeline, _)| timeline).take(max_count)) {
+        let matches = records.filter(|record| predicate(&record.unpack()));
+        for timeline in Vec::from_iter(matches.map(|record| record.timeline).take(max_count)) {
             self.wake_replica(timeline);
         }
     }
@@ -116,15 +125,16 @@ impl LogNode {
             return;
         };
         mark_branch("replica_hibernated", true);
-        let (metadata, record) = replica.hibernate(context);
-        context
-            .disk
-            .open_batch
-            .operations
-            .push(WriteOperation::SetMetadata {
-                timeline,
-                metadata: record.metadata.clone(),
-            });
-        self.hibernating.add_replica(context, &metadata, record);
+        let idle = replica.hibernate(context);
+        self.store_idle_replica(&idle);
+    }
+
+    fn store_idle_replica(&mut self, replica: &IdleReplica) {
+        let operation = WriteOperation::SetMetadata {
+            timeline: replica.metadata.spec.id,
+            metadata: encode_metadata(&replica.metadata),
+        };
+        self.context.disk.open_batch.operations.push(operation);
+        self.hibernating.add_replica(&mut self.context, replica);
     }
 }

@@ -1,80 +1,34 @@
 //! The node's hibernating replicas, by group.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
-use rustc_hash::FxHashMap;
-use walbroker_catalog::ConsumerSpec;
-use walbroker_core::progress::Progress;
-use walbroker_core::protocol::{KeyRange, ReplicaState};
-use walbroker_core::rules::{Digest, Exclusion, ReplicaGroup, UnverifiedCause};
-use walbroker_core::{Instant, Lsn, NodeId, StreamEpoch, TimelineId};
+use walbroker_catalog::TimelineSpec;
+use walbroker_core::flow::TokenBucket;
+use walbroker_core::protocol::RangeCompared;
+use walbroker_core::rules::{Exclusion, ReplicaGroup, UnverifiedCause};
+use walbroker_core::{Membership, NodeId, TimelineId};
 use walbroker_health::GroupSummary;
 
 use super::comparison::PeerComparison;
-use super::digest_map::DigestMap;
+use super::digest_tree::{DigestTree, RecordSource};
+use super::record::{IdleReplica, Record};
+use super::record_map::RecordMap;
 use crate::context::Context;
-use crate::lifecycle::metadata::{GroupMetadata, ReplicaMetadata, decode_metadata};
+use crate::lifecycle::metadata::GroupMetadata;
 
 /// The members of a group, in ascending order.
 pub(super) type GroupKey = [NodeId; 3];
 
-/// A hibernating replica.
-#[derive(Debug)]
-pub(crate) struct Record {
-    pub(crate) metadata: Bytes,
-    pub(crate) stored_range: Range<Lsn>,
-    /// A wake-up must not count as a writer's activity, which postpones a peer's tail recovery.
-    pub(crate) last_writer_time: Instant,
-}
-
-impl Record {
-    pub(crate) fn decode_metadata(&self) -> ReplicaMetadata {
-        decode_metadata(&self.metadata).expect("a record has valid metadata")
-    }
-
-    pub(super) fn get_retained_bytes(&self) -> u64 {
-        self.stored_range.end - self.stored_range.start
-    }
-
-    /// Returns the part of the replica's state that outlasts a restart.
-    fn build_state(&self, metadata: &ReplicaMetadata) -> ReplicaState {
-        let (spec, acceptor) = (&metadata.spec, &metadata.acceptor);
-        ReplicaState {
-            progress: Progress {
-                flush_lsn: self.stored_range.end,
-                commit_lsn: acceptor.commit_lsn,
-                uploaded_lsn: metadata.uploaded_lsn,
-                page_durable_lsn: metadata.page_durable_lsn,
-                start_lsn: spec.segment_size.round_down(self.stored_range.start),
-                term: acceptor.history.get_term(),
-                lease: metadata.lease,
-                is_verified: true,
-            },
-            membership_version: spec.membership.version,
-            history: acceptor.history.clone(),
-            promise: acceptor.promise,
-            writer_promise: acceptor.writer_promise,
-            opened_term: acceptor.opened_term,
-            witnessed_lsn: metadata.witnessed_lsn,
-            stream_epoch: StreamEpoch {
-                claim: metadata.stream_claim,
-                counter: 0,
-            },
-            external_consumer: match spec.consumer {
-                ConsumerSpec::External(node) => Some(node),
-                ConsumerSpec::Shard(_) => None,
-            },
-            ..ReplicaState::default()
-        }
-    }
+fn to_group_key(membership: &Membership) -> GroupKey {
+    let mut key = membership.members;
+    key.sort_unstable();
+    key
 }
 
 #[derive(Debug)]
 pub(super) struct Group {
     pub(super) status: ReplicaGroup,
-    pub(super) records: DigestMap<Record>,
+    pub(super) tree: DigestTree,
     pub(super) comparisons: [PeerComparison; 2],
 }
 
@@ -104,34 +58,30 @@ impl Group {
             context.save_metadata();
         }
     }
-
-    fn find_replica_cause(
-        &self,
-        context: &Context,
-        metadata: &ReplicaMetadata,
-    ) -> Option<UnverifiedCause> {
-        let joined_generation = metadata.hibernation_generation.unwrap_or_default();
-        self.status
-            .find_replica_cause(joined_generation, context.incarnation.generation)
-    }
 }
 
 /// A group exists while it has a record.
 #[derive(Debug, Default)]
 pub(crate) struct HibernationTable {
-    keys: FxHashMap<TimelineId, GroupKey>,
+    pub(super) records: RecordMap,
     pub(super) groups: BTreeMap<GroupKey, Group>,
-    retained_bytes: u64,
+    /// The peers' answers that wake replicas, and wait for the node's budget.
+    pub(super) waiting_answers: VecDeque<(NodeId, RangeCompared)>,
+    pub(super) wake_up_budget: TokenBucket,
 }
 
 impl HibernationTable {
     pub(crate) fn get_count(&self) -> usize {
-        self.keys.len()
+        self.records.get_count()
     }
 
     /// Returns the log bytes of all records on the disk.
     pub(crate) fn get_retained_bytes(&self) -> u64 {
-        self.retained_bytes
+        self.records.get_retained_bytes()
+    }
+
+    pub(crate) fn has_waiting_answers(&self) -> bool {
+        !self.waiting_answers.is_empty()
     }
 
     /// Counts the replicas of unverified groups, although some may have been verified by themselves.
@@ -139,45 +89,55 @@ impl HibernationTable {
         self.groups
             .values()
             .filter(|group| group.status.get_unverified_cause().is_some())
-            .map(|group| group.records.get_count())
+            .map(|group| group.tree.get_count())
             .sum()
     }
 
     pub(crate) fn get_record(&self, timeline: TimelineId) -> Option<&Record> {
-        self.groups[self.keys.get(&timeline)?]
-            .records
-            .get_record(timeline)
+        Some(self.records.get_record(self.records.find_slot(timeline)?))
     }
 
-    pub(crate) fn iter_records(&self) -> impl Iterator<Item = (TimelineId, &Record)> {
-        self.groups
-            .values()
-            .flat_map(|group| group.records.iter_range(KeyRange::default()))
-            .map(|(timeline, _, record)| (timeline, record))
+    pub(crate) fn iter_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.iter_records()
     }
 
-    /// Returns the progress that the replica would report if it woke.
-    pub(crate) fn find_progress(
+    /// Iterates over the records that rely on an uploaded segment, and visits no other.
+    pub(crate) fn iter_trimmed_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.iter_trimmed_records()
+    }
+
+    /// See [`RecordMap::list_differences`].
+    pub(crate) fn list_differences(
+        &self,
+        specs: impl Iterator<Item = TimelineSpec>,
+    ) -> Vec<TimelineId> {
+        self.records.list_differences(specs)
+    }
+
+    /// Returns the replica of `timeline` with the status of its group, with which it would wake.
+    pub(crate) fn find_replica(
         &self,
         context: &Context,
         timeline: TimelineId,
-    ) -> Option<Progress> {
-        let group = &self.groups[self.keys.get(&timeline)?];
-        let record = group.records.get_record(timeline)?;
-        let metadata = record.decode_metadata();
-        Some(Progress {
-            is_verified: group.find_replica_cause(context, &metadata).is_none(),
-            ..record.build_state(&metadata).progress
-        })
+    ) -> Option<IdleReplica> {
+        let mut replica = self.get_record(timeline)?.unpack();
+        let metadata = &mut replica.metadata;
+        let status = &self.groups[&to_group_key(&metadata.spec.membership)].status;
+        metadata.unverified_cause = status.find_replica_cause(
+            metadata.hibernation_generation.unwrap_or_default(),
+            context.incarnation.generation,
+        );
+        metadata.state_transfer = status.get_state_transfer().or(metadata.state_transfer);
+        Some(replica)
     }
 
     pub(crate) fn list_group_summaries(&self) -> Vec<GroupSummary> {
         let summarize_group = |(&members, group): (&GroupKey, &Group)| {
             Some(GroupSummary {
                 members,
-                count: group.records.get_count() as u64,
+                count: group.tree.get_count() as u64,
                 is_verified: group.status.get_unverified_cause().is_none(),
-                sample: group.records.iter_range(KeyRange::default()).next()?.0,
+                sample: self.records.get_timeline(group.tree.find_sample()?),
             })
         };
         self.groups.iter().filter_map(summarize_group).collect()
@@ -190,29 +150,19 @@ impl HibernationTable {
             .collect()
     }
 
-    /// Adds a verified replica, whose `record` the open batch stores.
-    pub(super) fn add_replica(
-        &mut self,
-        context: &mut Context,
-        metadata: &ReplicaMetadata,
-        record: Record,
-    ) {
-        let state_transfer = metadata.state_transfer;
-        let group = self.insert_record(context, metadata, record, state_transfer);
-        if group.records.get_count() == 1 && state_transfer.is_some() {
+    /// Adds a `replica` whose metadata the open batch stores.
+    pub(super) fn add_replica(&mut self, context: &mut Context, replica: &IdleReplica) {
+        let state_transfer = replica.metadata.state_transfer;
+        let group = self.insert_replica(context, replica, state_transfer);
+        if group.tree.get_count() == 1 && state_transfer.is_some() {
             context.save_metadata();
         }
         group.update_status(context, |status, _| status.add_replica(state_transfer));
     }
 
     /// Adds a replica that the disk holds as hibernating. [`Self::restore_groups`] follows.
-    pub(crate) fn restore_replica(
-        &mut self,
-        context: &mut Context,
-        metadata: &ReplicaMetadata,
-        record: Record,
-    ) {
-        self.insert_record(context, metadata, record, None);
+    pub(crate) fn restore_replica(&mut self, context: &mut Context, replica: &IdleReplica) {
+        self.insert_replica(context, replica, None);
     }
 
     pub(crate) fn restore_groups(&mut self, context: &Context, stored_groups: &[GroupMetadata]) {
@@ -233,23 +183,21 @@ impl HibernationTable {
         }
     }
 
-    /// Returns the replica's metadata with the status of its group, and its record.
+    /// Returns the result of [`Self::find_replica`].
     pub(super) fn remove_replica(
         &mut self,
         context: &mut Context,
         timeline: TimelineId,
-    ) -> Option<(ReplicaMetadata, Record)> {
-        let key = self.keys.remove(&timeline)?;
+    ) -> Option<IdleReplica> {
+        let slot = self.records.find_slot(timeline)?;
+        let replica = self.find_replica(context, timeline)?;
+        let key = to_group_key(&replica.metadata.spec.membership);
         let group = self.groups.get_mut(&key)?;
-        let record = group.records.remove_record(timeline)?;
-        self.retained_bytes -= record.get_retained_bytes();
-        let mut metadata = record.decode_metadata();
-        metadata.unverified_cause = group.find_replica_cause(context, &metadata);
-        metadata.state_transfer = group
-            .status
-            .get_state_transfer()
-            .or(metadata.state_transfer);
-        if group.records.get_count() == 0 {
+        group
+            .tree
+            .remove_slot(&self.records, slot, replica.compute_digest());
+        self.records.remove_record(slot, &replica);
+        if group.tree.get_count() == 0 {
             if group.to_metadata().is_some() {
                 context.save_metadata();
             }
@@ -257,21 +205,17 @@ impl HibernationTable {
             context.exclusion.count_shared_timeline(membership, -1);
             self.groups.remove(&key);
         }
-        Some((metadata, record))
+        Some(replica)
     }
 
     /// Creates a missing group with `state_transfer`.
-    fn insert_record(
+    fn insert_replica(
         &mut self,
         context: &mut Context,
-        metadata: &ReplicaMetadata,
-        record: Record,
+        replica: &IdleReplica,
         state_transfer: Option<Exclusion>,
     ) -> &mut Group {
-        let (timeline, mut key) = (metadata.spec.id, metadata.spec.membership.members);
-        key.sort_unstable();
-        self.keys.insert(timeline, key);
-        self.retained_bytes += record.get_retained_bytes();
+        let key = to_group_key(&replica.metadata.spec.membership);
         let group = self.groups.entry(key).or_insert_with(|| {
             let status = ReplicaGroup::new(context.node, key, state_transfer);
             let membership = status.get_membership();
@@ -280,11 +224,13 @@ impl HibernationTable {
             Group {
                 comparisons: PeerComparison::for_peers(context, key),
                 status,
-                records: DigestMap::default(),
+                tree: DigestTree::default(),
             }
         });
-        let digest = Digest::compute(timeline, &record.build_state(metadata));
-        group.records.insert_record(timeline, digest, record);
+        let slot = self.records.insert_record(replica);
+        group
+            .tree
+            .insert_slot(&self.records, slot, replica.compute_digest());
         group
     }
 }

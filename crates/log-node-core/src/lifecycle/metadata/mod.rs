@@ -17,7 +17,7 @@ use walbroker_core::rules::{Acceptor, Exclusion, UnverifiedCause};
 use walbroker_core::storage::{StoredState, TailId};
 use walbroker_core::tagged::{DecodeError, Value};
 use walbroker_core::{
-    BatchId, CatalogVersion, FormatLevel, Generation, Lsn, NodeId, define_message,
+    BatchId, CatalogVersion, FormatLevel, Generation, LeaseEpoch, Lsn, NodeId, define_message,
 };
 
 /// Holds a replica's metadata unless it has extents or a long term history.
@@ -144,6 +144,33 @@ define_message!(
     }
     unstored { format_level, may_have_writer_claim }
 );
+
+impl ReplicaMetadata {
+    /// Returns the metadata of a replica that has received no request.
+    pub(crate) fn new(format_level: FormatLevel, spec: &TimelineSpec) -> Self {
+        Self {
+            format_level,
+            spec: *spec,
+            acceptor: Acceptor::new(spec.start_lsn),
+            lease: LeasePromise {
+                epoch: LeaseEpoch(1),
+                holder: Some(spec.first_uploader),
+            },
+            unverified_cause: None,
+            uploaded_lsn: spec.start_lsn,
+            page_durable_lsn: spec.start_lsn,
+            witnessed_lsn: spec.start_lsn,
+            stream_claim: 0,
+            extents: Vec::new(),
+            state_transfer: None,
+            may_have_writer_claim: false,
+            withheld_range: None,
+            hibernation_generation: None,
+            archived_lsn: Lsn::default(),
+            partial_range: None,
+        }
+    }
+}
 
 /// A record that is stored at its own format level.
 pub(crate) trait Metadata: Value {

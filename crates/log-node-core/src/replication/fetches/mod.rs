@@ -46,6 +46,11 @@ impl FetchQueue {
         self.urgent.waiting.push_back(timeline);
     }
 
+    /// Returns whether bulk work may add urgent fetches, and still leaves room for those of clients.
+    pub(crate) fn is_half_idle(&self) -> bool {
+        self.urgent.waiting.len() + self.urgent.get_active_count() < MAX_URGENT_COUNT / 2
+    }
+
     pub(crate) fn pop_urgent(&mut self) -> Option<TimelineId> {
         self.urgent.pop_admissible()
     }

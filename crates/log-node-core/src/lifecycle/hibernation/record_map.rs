@@ -1,0 +1,112 @@
+//! The records of all groups, by timeline.
+
+use std::hash::BuildHasher;
+
+use fixedbitset::FixedBitSet;
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
+use slab::Slab;
+use walbroker_catalog::TimelineSpec;
+use walbroker_core::TimelineId;
+use walbroker_core::rules::Digest;
+
+use super::digest_tree::{RecordSource, Slot};
+use super::record::{IdleReplica, Record};
+
+/// The index holds only slots, because a map with the ids as keys would take 39 bytes per record.
+#[derive(Debug, Default)]
+pub(super) struct RecordMap {
+    records: Slab<Record>,
+    index: HashTable<Slot>,
+    /// The records that rely on an uploaded segment.
+    trimmed_slots: FixedBitSet,
+    retained_bytes: u64,
+}
+
+impl RecordSource for RecordMap {
+    fn get_timeline(&self, slot: Slot) -> TimelineId {
+        self.get_record(slot).timeline
+    }
+
+    fn compute_digest(&self, slot: Slot) -> Digest {
+        self.get_record(slot).unpack().compute_digest()
+    }
+}
+
+impl RecordMap {
+    pub(super) fn get_count(&self) -> usize {
+        self.records.len()
+    }
+
+    pub(super) fn get_retained_bytes(&self) -> u64 {
+        self.retained_bytes
+    }
+
+    pub(super) fn find_slot(&self, timeline: TimelineId) -> Option<Slot> {
+        let is_match = |&slot: &Slot| self.get_timeline(slot) == timeline;
+        let hash = FxBuildHasher.hash_one(timeline);
+        self.index.find(hash, is_match).copied()
+    }
+
+    pub(super) fn get_record(&self, slot: Slot) -> &Record {
+        &self.records[slot as usize]
+    }
+
+    pub(super) fn iter_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.iter().map(|(_, record)| record)
+    }
+
+    pub(super) fn iter_trimmed_records(&self) -> impl Iterator<Item = &Record> {
+        self.trimmed_slots.ones().map(|index| &self.records[index])
+    }
+
+    /// Returns the timelines of `specs` that have no record with that spec, and those of the other records.
+    pub(super) fn list_differences(
+        &self,
+        specs: impl Iterator<Item = TimelineSpec>,
+    ) -> Vec<TimelineId> {
+        let mut listed_slots = FixedBitSet::with_capacity(self.records.capacity());
+        let changed_specs = specs.filter(|spec| {
+            self.find_slot(spec.id).is_none_or(|slot| {
+                listed_slots.insert(slot as usize);
+                self.get_record(slot).decode_metadata().spec != *spec
+            })
+        });
+        let mut timelines = Vec::from_iter(changed_specs.map(|spec| spec.id));
+        let unlisted = self
+            .records
+            .iter()
+            .filter(|&(index, _)| !listed_slots[index]);
+        timelines.extend(unlisted.map(|(_, record)| record.timeline));
+        timelines
+    }
+
+    /// Adds a `replica` that has no record.
+    pub(super) fn insert_record(&mut self, replica: &IdleReplica) -> Slot {
+        let spec = &replica.metadata.spec;
+        debug_assert!(self.find_slot(spec.id).is_none());
+        let index = self.records.insert(Record::pack(replica));
+        let compute_hash =
+            |&slot: &Slot| FxBuildHasher.hash_one(self.records[slot as usize].timeline);
+        let slot = index as Slot;
+        self.index
+            .insert_unique(compute_hash(&slot), slot, compute_hash);
+        if replica.get_trimmed_lsn() > spec.start_lsn {
+            self.trimmed_slots.grow_and_insert(index);
+        }
+        self.retained_bytes += replica.get_retained_bytes();
+        slot
+    }
+
+    /// Removes the record in `slot`, which holds `replica`.
+    pub(super) fn remove_record(&mut self, slot: Slot, replica: &IdleReplica) {
+        let hash = FxBuildHasher.hash_one(self.records.remove(slot as usize).timeline);
+        if let Ok(entry) = self.index.find_entry(hash, |&other| other == slot) {
+            entry.remove();
+        }
+        if self.trimmed_slots.contains(slot as usize) {
+            self.trimmed_slots.remove(slot as usize);
+        }
+        self.retained_bytes -= replica.get_retained_bytes();
+    }
+}
