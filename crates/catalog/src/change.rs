@@ -75,6 +75,8 @@ pub enum Change {
         scope: RetentionScope,
         policy: Option<RetentionPolicy>,
     },
+    /// Names a lineage, moves its name to a later timeline, or changes its server.
+    PutDatabase(super::DatabaseSpec),
     /// Makes the timeline's quorums joint.
     BeginMove {
         timeline: TimelineId,
@@ -188,6 +190,7 @@ impl Catalog {
             Change::SetRetentionPolicy { scope, policy } => {
                 self.set_retention_policy(scope, policy)
             }
+            Change::PutDatabase(database) => self.put_database(database),
             Change::DeleteTimeline(timeline) => {
                 self.require_no_successor(timeline)?;
                 self.apply_change(Change::DeletePredecessor(timeline))
@@ -502,7 +505,7 @@ impl Catalog {
     }
 }
 
-fn check_name(field: &'static str, value: &str) -> Result<(), CatalogError> {
+pub(super) fn check_name(field: &'static str, value: &str) -> Result<(), CatalogError> {
     if value.is_empty() || value.len() > MAX_NAME_BYTES || value.contains(char::is_control) {
         return Err(CatalogError::InvalidName {
             field,

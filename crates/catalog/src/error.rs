@@ -59,6 +59,16 @@ pub enum CatalogError {
         "invalid hold name {0:?}: expected an ASCII letter or digit, then those or '.', '_' and '-', and at most {MAX_HOLD_NAME_BYTES} in all"
     )]
     InvalidHoldName(String),
+    #[error(
+        "invalid {field} name {name:?}: expected up to {MAX_HOLD_NAME_BYTES} ASCII letters, digits, '.', '_' and '-', starting with a letter or a digit, and no timeline id"
+    )]
+    InvalidDatabaseName { field: &'static str, name: String },
+    #[error("database {0:?} does not exist")]
+    UnknownDatabase(String),
+    #[error("the database {name} exists, and has timeline {timeline}")]
+    DatabaseExists { name: String, timeline: TimelineId },
+    #[error("timeline {0} was not created by `walbroker postgres init`")]
+    NotPostgres(TimelineId),
     #[error("timeline {timeline} has no hold {name:?}, or it was released and created again")]
     UnknownHold { timeline: TimelineId, name: String },
     #[error("hold {name:?} already exists at the higher LSN {lsn}, and cannot move back")]

@@ -48,14 +48,17 @@ impl HoldChange {
     /// Fails unless the name is safe to print, and to pass to a shell.
     pub fn check_name(&self) -> Result<(), CatalogError> {
         let name = self.get_name();
-        let is_permitted = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-        let is_valid = name.starts_with(|first: char| first.is_ascii_alphanumeric())
-            && name.len() <= MAX_HOLD_NAME_BYTES
-            && name.bytes().all(is_permitted);
-        is_valid.then_some(()).ok_or_else(|| {
+        is_safe_name(name).then_some(()).ok_or_else(|| {
             CatalogError::InvalidHoldName(name.chars().take(MAX_HOLD_NAME_BYTES + 1).collect())
         })
     }
+}
+
+pub(super) fn is_safe_name(name: &str) -> bool {
+    let is_permitted = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.len() <= MAX_HOLD_NAME_BYTES
+        && name.bytes().all(is_permitted)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -29,6 +29,7 @@ mod batch;
 pub mod chain;
 mod change;
 mod change_order;
+mod databases;
 mod error;
 pub mod fleet;
 mod follower_ranking;
@@ -59,6 +60,7 @@ pub use archive::{ARCHIVE_BLOCK_ID_COUNT, Archival, MAX_TOMBSTONE_COUNT, Tombsto
 pub use batch::{Batch, BatchError};
 pub use change::{Change, SHARDS_PER_PAGE_SERVER};
 pub use change_order::CatalogEntry;
+pub use databases::{DatabaseServer, DatabaseSpec, check_database_name};
 pub use error::CatalogError;
 pub use followers::{FollowerChange, FollowerTable, ShardServers};
 pub use format::{FormatError, LegacyTimeline};

@@ -101,6 +101,7 @@ impl Catalog {
         }
         next.merge_retention(self, known);
         next.merge_holds([self, known]);
+        next.merge_databases([self, known]);
         next.resume_incomplete_removals();
         next.compute_batch(self)
     }

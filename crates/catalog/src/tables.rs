@@ -9,7 +9,7 @@ use walbroker_core::{
     CatalogVersion, Generation, Lsn, NodeId, ShardId, TenantId, TimelineId, define_message,
 };
 
-use super::{Admission, Catalog, HoldSet, RetentionPolicy, TimelineLink};
+use super::{Admission, Catalog, DatabaseSpec, HoldSet, RetentionPolicy, TimelineLink};
 
 /// The new value of each changed key, or `None` for a removed key.
 pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
@@ -63,6 +63,9 @@ define_tables! {
     cluster_policy: () => RetentionPolicy = 10,
     tenant_policies: TenantId => RetentionPolicy = 11,
     timeline_policies: TimelineId => RetentionPolicy = 12,
+    databases: TimelineId => DatabaseSpec = 15,
+    /// The index of `databases`.
+    database_names: String => TimelineId = 16,
 }
 
 impl Catalog {
@@ -96,6 +99,7 @@ impl Tables {
         self.links.remove(&timeline);
         self.consumer_versions.remove(&timeline);
         self.holds.remove(&timeline);
+        self.set_database(timeline, None);
         self.archive_starts.remove(&timeline);
         self.timeline_policies.remove(&timeline);
     }
@@ -115,6 +119,8 @@ impl Tables {
             lost_disks: source.lost_disks.clone(),
             consumer_versions: std::mem::take(&mut self.consumer_versions),
             holds: std::mem::take(&mut self.holds),
+            databases: std::mem::take(&mut self.databases),
+            database_names: std::mem::take(&mut self.database_names),
             archive_starts: std::mem::take(&mut self.archive_starts),
             cluster_policy: source.cluster_policy.clone(),
             tenant_policies,
@@ -130,6 +136,7 @@ impl Tables {
         let consumer_versions = &source.consumer_versions;
         copy_entry(&mut self.consumer_versions, consumer_versions, timeline);
         copy_entry(&mut self.holds, &source.holds, timeline);
+        self.set_database(timeline, source.databases.get(&timeline).cloned());
         copy_entry(&mut self.archive_starts, &source.archive_starts, timeline);
         let timeline_policies = &source.timeline_policies;
         copy_entry(&mut self.timeline_policies, timeline_policies, timeline);
@@ -141,6 +148,7 @@ impl Tables {
             list_changed_keys(&previous.links, &self.links),
             list_changed_keys(&previous.consumer_versions, &self.consumer_versions),
             list_changed_keys(&previous.holds, &self.holds),
+            list_changed_keys(&previous.databases, &self.databases),
             list_changed_keys(&previous.archive_starts, &self.archive_starts),
             list_changed_keys(&previous.timeline_policies, &self.timeline_policies),
         ]
@@ -149,11 +157,13 @@ impl Tables {
 }
 
 impl TableChanges {
-    /// Returns whether a plan for the fleet may rest on a changed entry. None rests on a hold or
-    /// on retention.
+    /// Returns whether a plan for the fleet may rest on a changed entry. None rests on a hold, a
+    /// database or retention.
     pub(super) fn has_fleet_change(&self) -> bool {
         Self {
             holds: Vec::new(),
+            databases: Vec::new(),
+            database_names: Vec::new(),
             archive_starts: Vec::new(),
             cluster_policy: Vec::new(),
             tenant_policies: Vec::new(),

@@ -28,9 +28,10 @@ impl Change {
             | Self::FinishMove { .. }
             | Self::AbortMove { .. }
             | Self::RaiseFormatLevel { .. } => FormatLevel::POSITIONAL,
-            Self::ChangeHold { .. } | Self::ExpireLog(_) | Self::SetRetentionPolicy { .. } => {
-                FormatLevel::TAGGED
-            }
+            Self::ChangeHold { .. }
+            | Self::PutDatabase(_)
+            | Self::ExpireLog(_)
+            | Self::SetRetentionPolicy { .. } => FormatLevel::TAGGED,
         }
     }
 }

@@ -14,6 +14,8 @@ pub struct CatalogView {
     tenant: Option<TenantId>,
     /// `None` selects every timeline.
     selection: Option<FxHashSet<TimelineId>>,
+    /// Also selects the timeline of each present and future database that matches it.
+    pool: Option<String>,
     source: Catalog,
     /// It has timelines only if it can share all of them with `source`.
     visible: Catalog,
@@ -29,6 +31,7 @@ impl CatalogView {
         let mut view = Self {
             tenant,
             selection: Some(FxHashSet::default()),
+            pool: None,
             source: source.clone(),
             visible: Catalog::new(source.cluster),
             sent: Catalog::default(),
@@ -60,6 +63,25 @@ impl CatalogView {
             selection.insert(timeline);
         }
         self.report_timeline(timeline, false)
+    }
+
+    /// Selects the timeline of the database `name`, and returns whether the view shows it.
+    pub fn select_database(&mut self, name: &str) -> bool {
+        let timeline = self.source.get_database(name).map(|entry| entry.timeline);
+        timeline.is_some_and(|id| self.is_visible(&self.source, id) && self.select_timeline(id))
+    }
+
+    /// Selects every present and future database that is [in](super::DatabaseSpec::is_in_pool) `pool`.
+    pub fn select_pool(&mut self, pool: &str) {
+        if self.pool.replace(pool.to_owned()).as_deref() != Some(pool) {
+            let source = self.source.clone();
+            for database in source
+                .iter_databases()
+                .filter(|entry| entry.is_in_pool(pool))
+            {
+                self.select_database(&database.name);
+            }
+        }
     }
 
     /// Stops waiting for `timeline`, unless it has appeared.
@@ -128,6 +150,14 @@ impl CatalogView {
             };
             if is_selected {
                 self.report_timeline(timeline, was_visible);
+            }
+        }
+        if let Some(pool) = self.pool.clone() {
+            let changes = source.list_database_changes(&previous).into_iter();
+            for database in
+                changes.filter_map(|(_, entry)| entry.filter(|entry| entry.is_in_pool(&pool)))
+            {
+                self.select_database(&database.name);
             }
         }
     }

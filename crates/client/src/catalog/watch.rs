@@ -123,6 +123,7 @@ pub(super) fn start_watcher(
         last_sequence: 0,
         next_node: None,
         has_all_timelines: false,
+        database_pool: None,
         pins,
     };
     tokio::spawn(async move {
@@ -317,6 +318,8 @@ impl PendingQuery {
     fn is_answered_by(&self, catalog: &Catalog) -> bool {
         let query = &self.query;
         !(query.needs_latest || query.has_all_timelines)
+            && query.database_names.is_empty()
+            && query.database_pool.is_none()
             && catalog.get_version().0 >= query.min_version.0.max(1)
             && (query.timelines.iter()).all(|&timeline| catalog.get_timeline(timeline).is_some())
     }
@@ -330,6 +333,7 @@ struct Watcher {
     /// A node that has a later version than that of the current watch.
     next_node: Option<Target>,
     has_all_timelines: bool,
+    database_pool: Option<String>,
     pins: Option<TimelinePins>,
 }
 
@@ -495,6 +499,9 @@ impl Watcher {
     ) -> WatchCatalogRequest {
         for PendingQuery { query: other, .. } in self.pending.range(first_index..) {
             query.timelines.extend(&other.timelines);
+            query
+                .database_names
+                .extend_from_slice(&other.database_names);
             query.min_version = query.min_version.max(other.min_version);
             query.needs_latest |= other.needs_latest;
             query.accepts_outdated_listing |= other.accepts_outdated_listing;
@@ -507,6 +514,8 @@ impl Watcher {
             sequence: self.last_sequence,
             timelines: query.timelines.iter().map(ToString::to_string).collect(),
             all_timelines: self.has_all_timelines,
+            database_names: query.database_names,
+            database_pool: self.database_pool.clone(),
             min_version: query.min_version.0,
             needs_latest: query.needs_latest,
             use_stored_format: true,
@@ -545,6 +554,7 @@ impl Watcher {
             } else {
                 named_count += query.timelines.len();
                 self.has_all_timelines |= query.has_all_timelines;
+                self.database_pool = query.database_pool.clone().or(self.database_pool.take());
                 self.pending.push_back(pending);
             }
         }

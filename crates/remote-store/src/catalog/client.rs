@@ -121,6 +121,27 @@ impl CatalogClient {
         .await
     }
 
+    /// Returns a catalog that holds the database `name` and its timeline, if it exists at the call.
+    /// Only its absence is confirmed in the store, so the entry may be a moment old.
+    pub async fn look_up_database(&self, name: &str) -> Result<Arc<Catalog>, StoreError> {
+        self.run_query(CatalogQuery {
+            database_names: vec![name.to_owned()],
+            ..CatalogQuery::default()
+        })
+        .await
+    }
+
+    /// Returns the latest catalog with every database that this process may see, and follows all of
+    /// them and their timelines from now on.
+    pub async fn look_up_all_databases(&self) -> Result<Arc<Catalog>, StoreError> {
+        self.run_query(CatalogQuery {
+            database_pool: Some(String::new()),
+            needs_latest: true,
+            ..CatalogQuery::default()
+        })
+        .await
+    }
+
     /// Returns false if the last listing is from a node that could not read the store. That node and all
     /// others that the client reaches may be cut off from later versions.
     pub fn is_listing_confirmed(&self) -> bool {

@@ -36,6 +36,10 @@ pub struct CatalogQuery {
     pub accepts_outdated_listing: bool,
     /// Whether they may come from the store of a node that has no peer to verify it.
     pub accepts_unverified_listing: bool,
+    /// Databases whose current timeline to follow.
+    pub database_names: Vec<String>,
+    /// The pool whose present and future databases to follow. The empty name matches all databases.
+    pub database_pool: Option<String>,
     pub min_version: CatalogVersion,
     /// Whether the catalog must include every change committed before the query.
     pub needs_latest: bool,

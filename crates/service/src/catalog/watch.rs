@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::{Status, Streaming};
-use walbroker_catalog::{Catalog, CatalogView};
+use walbroker_catalog::{Catalog, CatalogView, check_database_name};
 use walbroker_core::flow::Reservation;
 use walbroker_core::{CatalogVersion, FormatLevel, TimelineId};
 use walbroker_proto::Identity;
@@ -118,6 +118,7 @@ struct Progress {
     min_version: CatalogVersion,
     needs_latest: bool,
     absent_timelines: FxHashSet<TimelineId>,
+    absent_databases: Vec<String>,
 }
 
 /// A read of the store that has started after the requests of its `Progress`.
@@ -266,6 +267,8 @@ impl Watch {
             &mut self.selection_memory,
             timelines.len() * SELECTED_TIMELINE_BYTES,
         )?;
+        let (mut names, pool) = (request.database_names, request.database_pool);
+        names.retain(|name| check_database_name("database", name).is_ok());
         if self.use_stored_format.is_none() {
             self.use_stored_format = Some(request.use_stored_format);
             self.max_format_level = FormatLevel::from_message(request.max_format_level);
@@ -292,24 +295,35 @@ impl Watch {
             self.unverified_catalog = listing.await.map_err(to_status)?;
         }
         self.follow_head().await;
-        let work_size = if has_all { usize::MAX } else { timelines.len() };
+        let work_size = if has_all || pool.is_some() {
+            usize::MAX
+        } else {
+            timelines.len() + names.len()
+        };
         let select_timelines = move |view: &mut CatalogView| {
             if has_all {
                 view.select_all_timelines();
             }
             timelines.retain(|&timeline| !view.select_timeline(timeline));
-            (timelines, view.get_selection_size())
+            names.retain(|name| !view.select_database(name));
+            if let Some(pool) = pool {
+                view.select_pool(&pool);
+            }
+            (timelines, names, view.get_selection_size())
         };
-        let (absent_timelines, selection_size) =
+        let (absent_timelines, absent_databases, selection_size) =
             self.access_view(work_size, select_timelines).await;
         let received = &mut self.received;
         received.absent_timelines.extend(absent_timelines);
-        if selection_size.max(received.absent_timelines.len()) > MAX_WATCHED_TIMELINES {
+        received.needs_latest |= !absent_databases.is_empty();
+        received.absent_databases.extend(absent_databases);
+        let absent_count = received.absent_timelines.len() + received.absent_databases.len();
+        if selection_size.max(absent_count) > MAX_WATCHED_TIMELINES {
             return Err(Status::out_of_range(format!(
                 "a watch names at most {MAX_WATCHED_TIMELINES} timelines"
             )));
         }
-        let selected_count = selection_size + received.absent_timelines.len();
+        let selected_count = selection_size + absent_count;
         grow_reservation(
             &mut self.selection_memory,
             selected_count * SELECTED_TIMELINE_BYTES,
@@ -355,6 +369,9 @@ impl Watch {
         let (Some((progress, _)), Some(view)) = (self.confirmation.take(), &mut self.view) else {
             return;
         };
+        for name in &progress.absent_databases {
+            view.select_database(name);
+        }
         for &timeline in &progress.absent_timelines {
             if !self.received.absent_timelines.contains(&timeline) {
                 view.deselect_absent_timeline(timeline);
