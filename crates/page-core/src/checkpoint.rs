@@ -27,6 +27,8 @@ pub struct TimelineCheckpoint {
 /// The changes of a shard since its previous checkpoint.
 #[derive(Clone, Debug, Default)]
 pub struct Checkpoint {
-    /// All timelines of the shard, in id order. One that is absent has been deleted.
+    /// The timelines that have changed, in id order.
     pub timelines: Vec<TimelineCheckpoint>,
+    /// In id order. The previous checkpoint need not have them.
+    pub deleted_timelines: Vec<TimelineId>,
 }

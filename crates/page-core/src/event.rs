@@ -7,13 +7,14 @@ use walbroker_core::{Lsn, ShardId, TimelineId};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum PageServerEvent {
-    /// The claim's checkpoint ends at `positions`. A former follower has already replayed beyond them.
+    /// The claim's checkpoint ends at `positions`, and at the start of every other timeline. A former
+    /// follower has already replayed beyond them.
     ShardClaimed {
         shard: ShardId,
         claim: u64,
         positions: Vec<(TimelineId, Lsn)>,
     },
-    /// Written before `positions` are reported as durable.
+    /// Written before `positions`, those that have changed, are reported as durable.
     CheckpointCommitted {
         shard: ShardId,
         claim: u64,

@@ -13,6 +13,7 @@ pub(crate) struct Metrics {
     pub(crate) source_changes: Counter,
     pub(crate) source_outages: Counter,
     pub(crate) timelines: Gauge,
+    pub(crate) awake_timelines: Gauge,
     pub(crate) paused_timelines: Gauge,
     pub(crate) unsourced_timelines: Gauge,
     pub(crate) single_source_timelines: Gauge,
@@ -71,6 +72,11 @@ impl Metrics {
                 "Times that no replica accepted a stream",
             ),
             timelines: add_metric(registry, "timelines", "Timelines of claimed shards"),
+            awake_timelines: add_metric(
+                registry,
+                "awake_timelines",
+                "Owned and followed timelines that are being replayed",
+            ),
             unsourced_timelines: add_metric(
                 registry,
                 "unsourced_timelines",

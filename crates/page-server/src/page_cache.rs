@@ -12,9 +12,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::task::coop::consume_budget;
 use walbroker_core::Lsn;
-use walbroker_page_core::{
-    Checkpoint, CheckpointView, DeltaMerger, PAGE_SIZE, TimelineCheckpoint, has_page_image,
-};
+use walbroker_page_core::{Checkpoint, DeltaMerger, PAGE_SIZE, TimelineCheckpoint, has_page_image};
 use walbroker_remote_store::checkpoints::{PageContent, PageKey, ShardView};
 use walbroker_remote_store::{RemoteStore, StoreError};
 
@@ -162,10 +160,9 @@ impl PageCache {
     /// current in a view that knows only the positions of runs.
     pub(crate) async fn advance_current_pages(&self, view: &ShardView) {
         for (page, content) in self.0.iter() {
-            if let Some(position) = view.find_position(page.timeline)
+            if let Some(lsn) = view.find_lsn(page.timeline)
                 && content.lsn >= view.find_page_lsn(page)
             {
-                let lsn = position.lsn;
                 self.insert_page(page, PageContent { lsn, ..content });
             }
             consume_budget().await;
@@ -244,7 +241,7 @@ mod tests {
     use futures::future::BoxFuture;
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
-    use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId, TimelineId};
+    use walbroker_core::{CatalogVersion, FormatLevel, Generation, NodeId, ShardId, TimelineId};
     use walbroker_page_core::apply_delta;
     use walbroker_remote_store::checkpoints::{
         Claimant, ShardWriter, TransferBudget, WriteContext,
@@ -269,6 +266,10 @@ mod tests {
             Box::pin(async { Ok(()) })
         }
 
+        fn get_format_level(&self) -> FormatLevel {
+            FormatLevel::LATEST
+        }
+
         fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {
             None
         }
@@ -285,6 +286,7 @@ mod tests {
         }
         Checkpoint {
             timelines: vec![timeline],
+            ..Checkpoint::default()
         }
     }
 

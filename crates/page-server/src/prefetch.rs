@@ -100,7 +100,7 @@ async fn prefetch_pages(
     view: &ShardView,
 ) -> Result<(), StoreError> {
     // A claim or a compaction changes no page, but the latter lists them all.
-    if view.iter_positions().eq(previous.iter_positions()) {
+    if view.has_same_positions(previous) {
         return Ok(());
     }
     let cache = &shared.page_cache;

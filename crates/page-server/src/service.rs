@@ -32,6 +32,8 @@ const MAX_READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// Also the most pages that a peer prefetches for one probe.
 const MAX_HOT_PAGES: usize = 256;
 
+const MAX_CHECKPOINT_LSN_COUNT: usize = 4096;
+
 pub(crate) struct PageService {
     shared: Arc<Shared>,
     commands: mpsc::Sender<Command>,
@@ -133,10 +135,7 @@ impl PageService {
         })?;
         let (_, extensions, request) = request.into_parts();
         let page = PageKey {
-            timeline: request
-                .timeline
-                .parse()
-                .map_err(|_| Status::invalid_argument("timeline is not 32 hexadecimal digits"))?,
+            timeline: parse_timeline(&request.timeline)?,
             page_number: request.page_number,
         };
         let timeout = match request.timeout_ms {
@@ -231,6 +230,10 @@ impl PageService {
     }
 }
 
+fn parse_timeline(text: &str) -> Result<TimelineId, Status> {
+    (text.parse()).map_err(|_| Status::invalid_argument("timeline is not 32 hexadecimal digits"))
+}
+
 #[tonic::async_trait]
 impl Pages for PageService {
     async fn get_page(
@@ -258,6 +261,32 @@ impl Pages for PageService {
         self.send_command(|reply| Command::CheckpointShard(shard, reply))
             .await?;
         Ok(Response::new(v1::CheckpointShardResponse {}))
+    }
+
+    async fn get_checkpoint_lsns(
+        &self,
+        request: Request<v1::GetCheckpointLsnsRequest>,
+    ) -> Result<Response<v1::GetCheckpointLsnsResponse>, Status> {
+        match self.shared.context.transport.get_identity(&request)? {
+            Identity::Gateway(_) | Identity::LogNode(_) => {}
+            _ => self.authorize_peer(&request)?,
+        }
+        let timelines = &request.get_ref().timelines;
+        if timelines.len() > MAX_CHECKPOINT_LSN_COUNT {
+            return Err(Status::invalid_argument(format!(
+                "timelines has {} entries, expected at most {MAX_CHECKPOINT_LSN_COUNT}",
+                timelines.len()
+            )));
+        }
+        let timelines = timelines.iter().map(|text| parse_timeline(text));
+        let timelines = timelines.collect::<Result<_, _>>()?;
+        let lsns = self.send_command(|reply| Command::FindCheckpointLsns(timelines, reply));
+        let lsns = lsns.await?.into_iter();
+        Ok(Response::new(v1::GetCheckpointLsnsResponse {
+            lsns: lsns
+                .map(|(timeline, lsn)| (timeline.to_string(), lsn.0))
+                .collect(),
+        }))
     }
 
     async fn probe_server(

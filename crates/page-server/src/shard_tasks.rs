@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::timeouts::HANDOVER_CHECKPOINT_TIMEOUT;
-use walbroker_core::{CatalogVersion, NodeId};
+use walbroker_core::{CatalogVersion, FormatLevel, NodeId};
 use walbroker_page_core::{Checkpoint, CheckpointView, StoreTask, TaskEvent, TaskId};
 use walbroker_proto::Identity;
 use walbroker_proto::v1::CheckpointShardRequest;
@@ -157,7 +157,7 @@ impl Worker {
             view = (view.inherit_trust(&known)).ok_or(StoreError::Unverified { key })?;
         }
         // The event loop frees the changes that `view` covers, so they must be in the cache first.
-        if is_served && !view.iter_positions().eq(known.iter_positions()) {
+        if is_served && !view.has_same_positions(&known) {
             let (reply, receiver) = oneshot::channel();
             let _ = self
                 .commands
@@ -338,6 +338,10 @@ impl WriteContext for Worker {
         object: &'a ObjectReference,
     ) -> BoxFuture<'a, Result<(), StoreError>> {
         Box::pin(self.shared.verifier.wait_for_verification(object))
+    }
+
+    fn get_format_level(&self) -> FormatLevel {
+        self.shared.catalog.get_catalog().get_format_level()
     }
 
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent> {

@@ -77,12 +77,12 @@ impl CheckpointView for Manifest {
         self.catalog_version
     }
 
-    fn find_position(&self, _: TimelineId) -> Option<&ReplayPosition> {
-        self.position.as_ref()
+    fn find_position(&self, _: TimelineId) -> Option<ReplayPosition> {
+        self.position.clone()
     }
 
-    fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition> {
-        self.position.iter()
+    fn iter_positions(&self) -> impl Iterator<Item = ReplayPosition> {
+        self.position.iter().cloned()
     }
 }
 

@@ -34,6 +34,14 @@ impl Consumer {
         self.context.needs_sweep = true;
     }
 
+    /// Returns the number of log nodes that announce no timeline of the watched shards now.
+    pub fn count_unwatched_nodes(&self) -> usize {
+        let context = &self.context;
+        let nodes = context.log_nodes.iter();
+        (nodes.filter(|&&node| !context.watched_shards.is_empty() && !context.is_responsive(node)))
+            .count()
+    }
+
     /// Returns whether the timeline was added, and has neither been removed nor hibernated.
     pub fn has_stream(&self, timeline: TimelineId) -> bool {
         self.streams.find_index(timeline).is_some()

@@ -247,6 +247,11 @@ impl LogConsumer {
         self.consumer.get_missing_sources()
     }
 
+    /// See [`Consumer::count_unwatched_nodes`].
+    pub fn count_unwatched_nodes(&self) -> usize {
+        self.consumer.count_unwatched_nodes()
+    }
+
     /// Returns whether the consumer has streams or watches, and hears from no log node.
     pub fn is_isolated(&self) -> bool {
         self.consumer.is_isolated()

@@ -24,6 +24,7 @@ impl Replay {
         self.memory.followed_bytes -= usize::from(shard.is_followed) * shard.memory_bytes;
         self.memory.followed_bytes += usize::from(is_followed) * shard.memory_bytes;
         shard.is_followed = is_followed;
+        shard.deleted_timelines.clear();
     }
 
     /// Gives a followed shard the memory limit of an owned one while `is_silent` holds. It ignores a

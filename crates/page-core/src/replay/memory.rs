@@ -177,7 +177,10 @@ impl Replay {
                 pages: std::mem::take(&mut timeline.pages),
             });
         });
-        Checkpoint { timelines }
+        Checkpoint {
+            timelines,
+            ..Checkpoint::default()
+        }
     }
 
     /// Returns whether a timeline of `shard` is below a position that it had reached before a discard.

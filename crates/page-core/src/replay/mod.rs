@@ -2,6 +2,7 @@
 
 mod deferral;
 mod following;
+mod hibernation;
 mod memory;
 mod schedule;
 #[cfg(test)]
@@ -65,6 +66,18 @@ pub struct RecentPage {
     pub discarded_lsn: Lsn,
 }
 
+impl RecentPage {
+    /// Returns that of any page of a timeline whose checkpoint ends at `lsn`, with no later change.
+    pub(crate) fn from_checkpoint(lsn: Lsn) -> Self {
+        Self {
+            delta: Vec::new(),
+            lsn,
+            durable_lsn: lsn,
+            discarded_lsn: Lsn(0),
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 struct Timeline {
     shard: ShardId,
@@ -74,9 +87,20 @@ struct Timeline {
     pages: PageChanges,
 }
 
+impl Timeline {
+    fn has_changes(&self) -> bool {
+        self.position.lsn > self.durable_lsn
+    }
+}
+
 #[derive(Debug)]
 struct Shard {
+    /// The timelines that are awake.
     timelines: BTreeSet<TimelineId>,
+    /// Those without a stream, which are dropped once a checkpoint covers them.
+    hibernated_timelines: BTreeSet<TimelineId>,
+    /// The deletions that no checkpoint of this server has committed.
+    deleted_timelines: BTreeSet<TimelineId>,
     paused_timelines: BTreeSet<TimelineId>,
     /// Their changes were freed without a checkpoint, and they stay paused until the next manifest.
     discarded_timelines: BTreeSet<TimelineId>,
@@ -92,7 +116,8 @@ struct Shard {
     is_owner_silent: bool,
 }
 
-/// Applies log chunks to page deltas, and decides when to checkpoint and which streams to pause.
+/// Applies log chunks to page deltas, and decides when to checkpoint and which streams to pause. It
+/// holds only the timelines that are awake.
 ///
 /// Methods that take a shard panic unless it was added.
 #[derive(Debug)]
@@ -131,6 +156,8 @@ impl Replay {
         let jitter_seed = self.settings.jitter_seed ^ u64::from(shard.0);
         let state = Shard {
             timelines: BTreeSet::new(),
+            hibernated_timelines: BTreeSet::new(),
+            deleted_timelines: BTreeSet::new(),
             paused_timelines: BTreeSet::new(),
             discarded_timelines: BTreeSet::new(),
             wait_start_time: None,
@@ -173,28 +200,29 @@ impl Replay {
         assert!(self.timelines.insert(timeline, state).is_none());
     }
 
-    /// Drops a timeline, from the next checkpoint too. Returns whether it was present.
-    pub fn delete_timeline(&mut self, timeline: TimelineId) -> bool {
+    /// Drops a timeline of `shard`, from the next checkpoint too. Returns whether it was awake.
+    pub fn delete_timeline(&mut self, shard: ShardId, timeline: TimelineId) -> bool {
+        let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
+        // A follower finds its deletions when it claims the shard.
+        if !shard.is_followed {
+            shard.deleted_timelines.insert(timeline);
+            shard.schedule.record_change();
+        }
+        self.remove_timeline(timeline)
+    }
+
+    fn remove_timeline(&mut self, timeline: TimelineId) -> bool {
         let Some(state) = self.timelines.remove(&timeline) else {
             return false;
         };
         let shard = self.shards.get_mut(&state.shard).expect(SHARD_INVARIANT);
         shard.timelines.remove(&timeline);
+        shard.hibernated_timelines.remove(&timeline);
         shard.paused_timelines.remove(&timeline);
         self.deferrals.remove(&timeline);
-        shard.schedule.record_change();
         self.memory
             .record_change(shard, state.pages.get_memory_bytes(), 0);
         true
-    }
-
-    /// Records that the last checkpoint of `shard` has a timeline that was deleted before the claim.
-    pub fn record_deletion(&mut self, shard: ShardId) {
-        self.shards
-            .get_mut(&shard)
-            .expect(SHARD_INVARIANT)
-            .schedule
-            .record_change();
     }
 
     /// Starts loading the state that `chunks` change into the processor's cache.
@@ -268,16 +296,20 @@ impl Replay {
 
     /// Returns, without copying them, the changes of `shard` since its committed checkpoint.
     pub(super) fn freeze_changes(&mut self, shard: ShardId) -> Checkpoint {
-        let timelines = self.shards[&shard].timelines.iter().map(|id| {
+        let shard = &self.shards[&shard];
+        let timelines = shard.timelines.iter().filter_map(|id| {
             let timeline = self.timelines.get_mut(id).expect(TIMELINE_INVARIANT);
-            timeline.pages.freeze_layer(timeline.position.lsn);
-            TimelineCheckpoint {
-                position: timeline.position.clone(),
-                pages: timeline.pages.share_frozen_layers(),
-            }
+            timeline.has_changes().then(|| {
+                timeline.pages.freeze_layer(timeline.position.lsn);
+                TimelineCheckpoint {
+                    position: timeline.position.clone(),
+                    pages: timeline.pages.share_frozen_layers(),
+                }
+            })
         });
         Checkpoint {
             timelines: timelines.collect(),
+            deleted_timelines: shard.deleted_timelines.iter().copied().collect(),
         }
     }
 
@@ -322,10 +354,8 @@ impl Replay {
         let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
         let is_full = shard.memory_bytes >= size_threshold || !shard.paused_timelines.is_empty();
         let is_needed_by_log_node = || {
-            shard.timelines.iter().any(|id| {
-                needs_checkpoint(*id)
-                    && self.timelines[id].position.lsn > self.timelines[id].durable_lsn
-            })
+            (shard.timelines.iter())
+                .any(|id| needs_checkpoint(*id) && self.timelines[id].has_changes())
         };
         if !shard
             .schedule
@@ -362,6 +392,9 @@ impl Replay {
         let shard = self.shards.get_mut(&shard).expect(SHARD_INVARIANT);
         let mut checkpoint = shard.pending.take().expect("a checkpoint was started");
         shard.schedule.record_commit();
+        for timeline in &checkpoint.deleted_timelines {
+            shard.deleted_timelines.remove(timeline);
+        }
         for TimelineCheckpoint { position, .. } in &checkpoint.timelines {
             self.update_timeline(position.timeline, |timeline, pool| {
                 timeline.durable_lsn = position.lsn;
@@ -412,7 +445,7 @@ impl Replay {
         self.memory.total_bytes
     }
 
-    /// Returns the number of timelines in followed shards, or in the others.
+    /// Returns the number of awake timelines in followed shards, or in the others.
     pub fn get_timeline_count(&self, is_followed: bool) -> usize {
         (self
             .shards

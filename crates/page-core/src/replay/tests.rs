@@ -149,16 +149,11 @@ fn deletion_during_a_checkpoint_frees_memory_and_reaches_the_next_checkpoint() {
     let mut replay = create_replay();
     apply_bytes(&mut replay, BUSY, &encode_update(0, b"data"));
     poll_after(&mut replay, INTERVAL).unwrap();
-    assert!(replay.delete_timeline(BUSY));
+    assert!(replay.delete_timeline(SHARD, BUSY));
     replay.handle_commit(SHARD);
     assert_eq!(replay.get_memory_bytes(), 0);
-    assert_eq!(
-        poll_after(&mut replay, 2 * INTERVAL)
-            .unwrap()
-            .timelines
-            .len(),
-        1
-    );
+    let checkpoint = poll_after(&mut replay, 2 * INTERVAL).unwrap();
+    assert!(checkpoint.timelines.is_empty() && checkpoint.deleted_timelines == [BUSY]);
 }
 
 /// A server of the reference fleet, with the default limit, and 20 databases that write 2 MiB/s each.

@@ -133,6 +133,7 @@ impl<V: CheckpointView> ShardTable<V> {
         ]);
         self.update_view(shard, view);
         self.report_durable(shard);
+        self.drop_hibernated_timelines(shard);
         self.resume_streams();
     }
 
@@ -142,17 +143,16 @@ impl<V: CheckpointView> ShardTable<V> {
         let Some(view) = &self.slots[&shard].verified_view else {
             return;
         };
-        let iter_positions = || {
-            view.iter_positions()
-                .filter(|position| self.replay.get_applied_lsn(position.timeline).is_some())
-        };
-        if iter_positions()
-            .all(|position| position.lsn <= self.replay.get_durable_lsn(position.timeline))
-        {
-            let reports = iter_positions()
-                .map(|position| ShardCommand::ReportDurable(position.timeline, position.lsn));
-            self.commands.extend(reports);
-            self.get_slot_mut(shard).verified_view = None;
+        let timelines = self.replay.list_timelines(shard).into_iter();
+        let positions = Vec::from_iter(
+            timelines.filter_map(|timeline| Some((timeline, view.find_position(timeline)?.lsn))),
+        );
+        if (positions.iter()).all(|&(timeline, lsn)| lsn <= self.replay.get_durable_lsn(timeline)) {
+            let reports = positions.into_iter();
+            (self.commands)
+                .extend(reports.map(|(timeline, lsn)| ShardCommand::ReportDurable(timeline, lsn)));
+            let slot = self.get_slot_mut(shard);
+            slot.durable_view = slot.verified_view.take();
         }
     }
 

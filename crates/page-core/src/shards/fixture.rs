@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use walbroker_catalog::Change;
 use walbroker_catalog::testing::{PAGE_SERVER, build_catalog};
+use walbroker_client_core::consumer::Activity;
 use walbroker_core::{CatalogVersion, StreamEpoch, Term, TimelineId};
 
 use super::*;
@@ -34,14 +35,14 @@ impl CheckpointView for Manifest {
         self.catalog_version
     }
 
-    fn find_position(&self, timeline: TimelineId) -> Option<&ReplayPosition> {
+    fn find_position(&self, timeline: TimelineId) -> Option<ReplayPosition> {
         self.position
-            .as_ref()
+            .clone()
             .filter(|position| position.timeline == timeline)
     }
 
-    fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition> {
-        self.position.iter()
+    fn iter_positions(&self) -> impl Iterator<Item = ReplayPosition> {
+        self.position.iter().cloned()
     }
 }
 
@@ -58,6 +59,7 @@ pub(super) struct Server {
     recorded_lsn: Lsn,
     pub(super) reported_lsn: Lsn,
     pub(super) claim: Option<u64>,
+    is_watching: bool,
     pub(super) is_paused: bool,
     pub(super) has_signalled_backlog: bool,
     pub(super) stream_start_count: usize,
@@ -69,6 +71,8 @@ pub(super) struct Fleet {
     spec: TimelineSpec,
     pub(super) shard: ShardId,
     pub(super) log: Vec<u8>,
+    /// Whether the replicas hibernate, and so announce nothing.
+    is_asleep: bool,
     pub(super) manifest: Manifest,
     pub(super) servers: Vec<Server>,
 }
@@ -103,6 +107,7 @@ impl Fleet {
             recorded_lsn: Lsn(0),
             reported_lsn: Lsn(0),
             claim: None,
+            is_watching: false,
             is_paused: false,
             has_signalled_backlog: false,
             stream_start_count: 0,
@@ -113,6 +118,7 @@ impl Fleet {
             spec,
             shard: ShardId(0),
             log: Vec::new(),
+            is_asleep: false,
             manifest: Manifest::default(),
             servers: (0..3).map(create_server).collect(),
         };
@@ -127,6 +133,31 @@ impl Fleet {
             data,
         };
         record.encode_into(&mut self.log).unwrap();
+        self.is_asleep = false;
+    }
+
+    /// Lets the replicas hibernate if the whole log is reported as durable, and ends the streams that
+    /// have received it.
+    pub(super) fn hibernate_replicas(&mut self) {
+        let (timeline, end_lsn) = (self.spec.id, Lsn(self.log.len() as u64));
+        self.is_asleep = self
+            .servers
+            .iter()
+            .any(|server| server.reported_lsn == end_lsn);
+        for index in 0..self.servers.len() {
+            let server = &mut self.servers[index];
+            let is_delivered = server.table.replay.get_applied_lsn(timeline) == Some(end_lsn);
+            if self.is_asleep && is_delivered && server.claim.take().is_some() {
+                server.table.handle_activity(Activity::Hibernated(timeline));
+                self.execute_commands(index);
+            }
+        }
+    }
+
+    /// Does what a read does that has to wait.
+    pub(super) fn wake_timeline(&mut self, index: usize) {
+        self.servers[index].table.wake_timeline(self.spec.id);
+        self.execute_commands(index);
     }
 
     pub(super) fn assign_shard(&mut self, index: usize) {
@@ -268,7 +299,9 @@ impl Fleet {
                         let page = Arc::make_mut(&mut latest.pages).entry(page_number);
                         page.or_default().extend(delta);
                     }
-                    latest.position = entry.map(|entry| entry.position.clone());
+                    let is_deleted = checkpoint.deleted_timelines.contains(&self.spec.id);
+                    let position = entry.map(|entry| entry.position.clone());
+                    latest.position = position.or(latest.position.take().filter(|_| !is_deleted));
                     (latest.number, latest.catalog_version) = (latest.number + 1, *catalog_version);
                 }
                 server.writer = Some((id, latest.clone()));
@@ -308,6 +341,11 @@ impl Fleet {
 
     /// Streams up to `max_bytes`, or fences the stream if another server streams with a higher claim.
     pub(super) fn deliver_bytes(&mut self, index: usize, max_bytes: usize) {
+        let server = &mut self.servers[index];
+        if server.is_watching && !self.is_asleep && !server.table.replay.has_stream(self.spec.id) {
+            server.table.handle_activity(Activity::Woken(self.spec.id));
+            self.execute_commands(index);
+        }
         let highest_claim = self.servers.iter().filter_map(|server| server.claim).max();
         let (server, timeline) = (&mut self.servers[index], self.spec.id);
         let Some(claim) = server.claim.filter(|_| !server.is_paused) else {
@@ -388,6 +426,10 @@ impl Fleet {
                     server.stream_start_count += 1;
                 }
                 ShardCommand::ChangeClaim(_, claim) => server.claim = Some(claim),
+                ShardCommand::WatchShard(shard) if shard == self.shard => server.is_watching = true,
+                ShardCommand::UnwatchShard(shard) if shard == self.shard => {
+                    server.is_watching = false
+                }
                 ShardCommand::SignalBacklog => server.has_signalled_backlog = true,
                 ShardCommand::StopStream(_) => server.claim = None,
                 ShardCommand::SetPaused(timeline, is_paused) if timeline == self.spec.id => {
@@ -397,8 +439,8 @@ impl Fleet {
                     PageServerEvent::ShardClaimed { positions, .. }
                     | PageServerEvent::CheckpointCommitted { positions, .. },
                 ) => {
-                    let lsns = positions.iter().map(|(_, lsn)| *lsn);
-                    server.recorded_lsn = lsns.max().unwrap_or_default();
+                    let position = positions.iter().find(|(id, _)| *id == self.spec.id);
+                    server.recorded_lsn = position.map_or(server.recorded_lsn, |(_, lsn)| *lsn);
                 }
                 ShardCommand::ReportDurable(_, lsn) => {
                     server.reported_lsn = server.reported_lsn.max(lsn);

@@ -15,6 +15,9 @@ const LAG_TIMEOUT: Duration = Duration::from_millis(500);
 /// than a peer can delay its exit.
 const PREFETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The time in which the log nodes announce the awake timelines of a shard that has just been loaded.
+const ANNOUNCEMENT_DURATION: Duration = Duration::from_millis(200);
+
 /// The most MiB that one timeline adds to a lag, and what one without a source adds.
 pub(crate) const MAX_TIMELINE_LAG: u32 = 4096;
 
@@ -44,11 +47,13 @@ pub(super) struct LagTracker {
 }
 
 impl<V: CheckpointView> ShardTable<V> {
-    /// `backlog` is [`walbroker_client_core::consumer::Consumer::iter_backlog`].
+    /// `backlog` is [`walbroker_client_core::consumer::Consumer::iter_backlog`]. `unwatched_node_count`
+    /// is the number of log nodes that cannot announce waking timelines.
     pub fn measure_lags(
         &mut self,
         now: Instant,
         backlog: impl Iterator<Item = (TimelineId, Option<Lsn>)>,
+        unwatched_node_count: usize,
     ) -> ShardLags {
         // A probe can precede the first tick after a pause, when the streams still appear to be current.
         self.now = now;
@@ -88,7 +93,9 @@ impl<V: CheckpointView> ShardTable<V> {
         }
         let mut lags = ShardLags::new();
         for (&shard, slot) in &mut self.slots {
-            if slot.view.is_some() && slot.suspension.is_none() {
+            let is_announced =
+                (slot.watch_time).is_none_or(|time| now - time >= ANNOUNCEMENT_DURATION);
+            if slot.view.is_some() && slot.suspension.is_none() && is_announced {
                 let tracker = &mut slot.lag;
                 tracker.targets = targets.remove(&shard).unwrap_or_default();
                 let age = now - *tracker.start_time.get_or_insert(now);
@@ -97,7 +104,10 @@ impl<V: CheckpointView> ShardTable<V> {
                     .targets
                     .values()
                     .filter(|target| target.deadline <= now);
-                let backlogs = overdue.map(|target| target.backlog_mib);
+                // Every commit reaches two nodes, so one silent node hides no timeline.
+                let unwatched_count = unwatched_node_count.saturating_sub(1) as u32;
+                let backlogs = (overdue.map(|target| target.backlog_mib))
+                    .chain([unwatched_count.saturating_mul(MAX_TIMELINE_LAG)]);
                 let lag = match self.replay.has_paused_timeline(shard) {
                     true => PAUSED_LAG,
                     false => backlogs.fold(is_prefetching.into(), u32::saturating_add),

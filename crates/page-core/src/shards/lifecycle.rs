@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use walbroker_core::{Backoff, Instant, NodeId, ShardId, TimelineId};
+use walbroker_catalog::TimelineSpec;
+use walbroker_core::{Backoff, Instant, Lsn, NodeId, ShardId, TimelineId};
 
 use super::lag::LagTracker;
 use super::pacing::RoleChange;
@@ -40,8 +41,16 @@ pub(super) struct Slot<V> {
     pub(super) view: Option<V>,
     /// A verified manifest of the current claim that has overtaken the event of its checkpoint.
     pub(super) verified_view: Option<V>,
-    /// The timelines whose creation or deletion the replay may lack. The last is next.
-    pub(super) outdated_timelines: Vec<TimelineId>,
+    /// The last manifest of the current claim whose positions were reported as durable.
+    pub(super) durable_view: Option<V>,
+    /// The timelines that must wake without a notice. In each of these queues, the last is next.
+    pub(super) waking_timelines: Vec<TimelineId>,
+    /// The deletions that the replay lacks.
+    pub(super) deleted_timelines: Vec<TimelineId>,
+    /// The timelines of the claimed view, which may have been deleted before the claim.
+    pub(super) unchecked_timelines: Vec<TimelineId>,
+    /// When the shard was loaded and watched.
+    pub(super) watch_time: Option<Instant>,
     pub(super) lag: LagTracker,
     pub(super) is_prefetched: bool,
     pub(super) suspension: Option<Suspension>,
@@ -53,14 +62,18 @@ pub(super) struct Slot<V> {
     backoff: Backoff,
 }
 
-impl<V> Slot<V> {
+impl<V: CheckpointView> Slot<V> {
     fn new() -> Self {
         Self {
             phase: Phase::Idle,
             task_sequence: 0,
             view: None,
             verified_view: None,
-            outdated_timelines: Vec::new(),
+            durable_view: None,
+            waking_timelines: Vec::new(),
+            deleted_timelines: Vec::new(),
+            unchecked_timelines: Vec::new(),
+            watch_time: None,
             lag: LagTracker::default(),
             is_prefetched: false,
             suspension: None,
@@ -76,6 +89,24 @@ impl<V> Slot<V> {
         match self.phase {
             Phase::Claimed(claim) => Some(claim),
             _ => None,
+        }
+    }
+
+    /// Returns the highest LSN of `spec` that the current claim may report as durable.
+    pub(super) fn find_durable_lsn(&self, spec: &TimelineSpec) -> Lsn {
+        let position = (self.durable_view.as_ref()).and_then(|view| view.find_position(spec.id));
+        position.map_or(spec.start_lsn, |position| position.lsn)
+    }
+
+    pub(super) fn free_empty_queues(&mut self) {
+        for queue in [
+            &mut self.waking_timelines,
+            &mut self.deleted_timelines,
+            &mut self.unchecked_timelines,
+        ] {
+            if queue.is_empty() {
+                queue.shrink_to_fit();
+            }
         }
     }
 
@@ -113,7 +144,10 @@ impl<V: CheckpointView> ShardTable<V> {
                 self.report_durable(shard);
             }
             // The changes that the view covers are freed, so the shard is loaded and replayed again.
-            (Phase::Claiming | Phase::Claimed(_), TaskEvent::Diverged) => self.release_shard(shard),
+            (Phase::Claiming | Phase::Claimed(_), TaskEvent::Diverged) => {
+                self.diverged_shards.insert(shard);
+                self.release_shard(shard);
+            }
             (Phase::Claimed(_), TaskEvent::Ended) => self.lose_claim(shard),
             (Phase::RequestingCheckpoint, TaskEvent::Ended) => slot.phase = Phase::Idle,
             (Phase::Loading | Phase::Claiming, TaskEvent::Ended) => {
@@ -248,35 +282,29 @@ impl<V: CheckpointView> ShardTable<V> {
     fn handle_claim(&mut self, shard: ShardId, view: V) {
         let claim = view.get_manifest_number();
         self.replay.set_followed(shard, false);
-        if (view.iter_positions())
-            .any(|position| self.catalog.get_timeline(position.timeline).is_none())
-        {
-            self.replay.record_deletion(shard);
-        }
+        let positions = view.iter_positions();
+        let positions = Vec::from_iter(positions.map(|position| (position.timeline, position.lsn)));
         let slot = self.get_slot_mut(shard);
         (slot.phase, slot.view) = (Phase::Claimed(claim), Some(view));
         slot.failure_time = None;
-
-        let timelines = self.replay.list_timelines(shard);
-        let positions = timelines
-            .iter()
-            .map(|&timeline| (timeline, self.replay.get_durable_lsn(timeline)));
+        slot.unchecked_timelines = positions.iter().map(|&(timeline, _)| timeline).collect();
         let event = PageServerEvent::ShardClaimed {
             shard,
             claim,
-            positions: positions.collect(),
+            positions,
         };
         self.commands.push(ShardCommand::RecordEvent(event));
-        for timeline in timelines {
+        for timeline in self.replay.list_timelines(shard) {
             self.change_claim(timeline, Some(claim));
         }
+        self.advance_timelines();
     }
 
     /// Continues as a follower. If the catalog still assigns the shard here, it is claimed again.
     pub(super) fn lose_claim(&mut self, shard: ShardId) {
         let (now, slot) = (self.now, self.get_slot_mut(shard));
         let claim = slot.get_claim().expect("the shard is claimed");
-        slot.verified_view = None;
+        (slot.verified_view, slot.durable_view) = (None, None);
         slot.schedule_retry(now);
         self.replay.set_followed(shard, true);
         self.commands.extend([
@@ -300,6 +328,7 @@ impl<V: CheckpointView> ShardTable<V> {
         {
             let timelines = self.replay.remove_shard(shard);
             (self.commands).extend(timelines.into_iter().map(ShardCommand::StopStream));
+            self.commands.push(ShardCommand::UnwatchShard(shard));
         }
     }
 }

@@ -16,10 +16,25 @@ pub trait CheckpointView: Clone {
     fn get_catalog_version(&self) -> CatalogVersion;
 
     /// Returns the position of `timeline`, or `None` if it is not checkpointed.
-    fn find_position(&self, timeline: TimelineId) -> Option<&ReplayPosition>;
+    fn find_position(&self, timeline: TimelineId) -> Option<ReplayPosition>;
 
     /// Iterates in id order over the positions of the checkpointed timelines.
-    fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition>;
+    fn iter_positions(&self) -> impl Iterator<Item = ReplayPosition>;
+
+    /// Returns the timelines whose position is lower than in the earlier view `previous`, because a run
+    /// is lost. It may include deleted ones.
+    fn list_reverted_timelines(&self, previous: &Self) -> Vec<TimelineId> {
+        let is_reverted = |old: &ReplayPosition| {
+            (self.find_position(old.timeline)).is_none_or(|new| new.lsn < old.lsn)
+        };
+        let positions = previous.iter_positions().filter(is_reverted);
+        positions.map(|position| position.timeline).collect()
+    }
+
+    /// Returns whether the view has the runs of an older manifest, because one of its own is lost.
+    fn is_fallback(&self) -> bool {
+        false
+    }
 }
 
 /// Identifies a [`StoreTask`]. A shard has at most one, and events of earlier ones are ignored.
@@ -89,6 +104,11 @@ pub enum ShardCommand<V> {
     /// Continues a started stream under another claim.
     ChangeClaim(TimelineSpec, u64),
     StopStream(TimelineId),
+    /// Asks the log nodes which timelines of the shard wake, and lets the idle ones end their streams.
+    WatchShard(ShardId),
+    UnwatchShard(ShardId),
+    /// Publishes the checkpointed position of a timeline without a stream, and its durable LSN.
+    PublishIdleProgress(TimelineSpec, ReplayPosition, Lsn),
     SetPaused(TimelineId, bool),
     /// Tells the log nodes that this server is behind its input.
     SignalBacklog,

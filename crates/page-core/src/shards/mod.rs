@@ -8,6 +8,8 @@
 mod checkpoints;
 #[cfg(test)]
 mod fixture;
+#[cfg(test)]
+mod hibernation_tests;
 mod lag;
 mod lifecycle;
 mod messages;
@@ -24,7 +26,7 @@ use std::time::Duration;
 
 use walbroker_catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use walbroker_client_core::consumer::Chunk;
-use walbroker_core::{Generation, Instant, Lsn, NodeId, ShardId};
+use walbroker_core::{Generation, Instant, Lsn, NodeId, ShardId, TimelineId};
 
 pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
 pub use self::lag::ShardLags;
@@ -32,7 +34,8 @@ pub(super) use self::lag::{MAX_TIMELINE_LAG, PAUSED_LAG};
 use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
 use self::pacing::ChangeBudgets;
-use super::{ApplyOutcome, PROBE_INTERVAL, Replay, ReplaySettings};
+use self::streams::find_start_position;
+use super::{ApplyOutcome, PROBE_INTERVAL, RecentPage, Replay, ReplaySettings};
 
 /// How long a standby follows after its owner's last missed probe. It outlasts a takeover, and keeps
 /// an owner that misses a probe now and then from causing one replay after another.
@@ -79,6 +82,10 @@ pub struct ShardTable<V> {
     assignments: BTreeMap<ShardId, Assignment>,
     slots: BTreeMap<ShardId, Slot<V>>,
     replay: Replay,
+    /// The timelines that have woken before their creation is in `catalog`.
+    unknown_timelines: BTreeSet<TimelineId>,
+    /// The shards whose next view may lack a checkpoint that this server has reported.
+    diverged_shards: BTreeSet<ShardId>,
     /// The log nodes that are short of disk space.
     checkpoint_requesters: BTreeSet<NodeId>,
     tick_time: Option<Instant>,
@@ -97,6 +104,8 @@ impl<V: CheckpointView> ShardTable<V> {
             assignments: BTreeMap::new(),
             slots: BTreeMap::new(),
             replay: Replay::new(settings.replay),
+            unknown_timelines: BTreeSet::new(),
+            diverged_shards: BTreeSet::new(),
             checkpoint_requesters: BTreeSet::new(),
             tick_time: None,
             change_budgets: ChangeBudgets::default(),
@@ -109,8 +118,8 @@ impl<V: CheckpointView> ShardTable<V> {
     pub fn handle_catalog(&mut self, now: Instant, catalog: Arc<Catalog>) {
         self.now = now;
         let previous = std::mem::replace(&mut self.catalog, catalog.clone());
-        self.mark_outdated_timelines(&previous);
-        self.apply_outdated_timelines();
+        self.handle_timeline_changes(&previous);
+        self.advance_timelines();
         if !catalog.has_same_fleet(&previous) {
             self.update_assignments();
             self.advance_shards();
@@ -122,7 +131,7 @@ impl<V: CheckpointView> ShardTable<V> {
     pub fn handle_tick(&mut self, now: Instant, checkpoint_requesters: &BTreeSet<NodeId>) {
         self.now = now;
         self.checkpoint_requesters.clone_from(checkpoint_requesters);
-        self.apply_outdated_timelines();
+        self.advance_timelines();
         self.detect_pause();
         self.advance_shards();
         for (&shard, assignment) in &self.assignments {
@@ -187,17 +196,44 @@ impl<V: CheckpointView> ShardTable<V> {
         let ConsumerSpec::Shard(shard) = spec.consumer else {
             return PageLookup::NotServed;
         };
-        let is_applied = self.replay.get_applied_lsn(spec.id) >= Some(min_lsn);
-        if let Some(view) = self.get_view(shard).filter(|_| is_applied)
-            && let Some(recent) = self.replay.get_recent_page(spec.id, page_number)
-        {
-            return PageLookup::Ready(view, recent);
+        if let Some(view) = self.get_view(shard) {
+            let recent = match self.replay.get_applied_lsn(spec.id) {
+                Some(lsn) if lsn < min_lsn => None,
+                Some(_) => self.replay.get_recent_page(spec.id, page_number),
+                None => Some(RecentPage::from_checkpoint(
+                    find_start_position(view, spec).lsn,
+                )),
+            };
+            if let Some(recent) = recent.filter(|recent| recent.lsn >= min_lsn) {
+                return PageLookup::Ready(view, recent);
+            }
         }
         // A standby holds the read too, because it may be about to follow.
         match self.slots.contains_key(&shard) || self.assignments.contains_key(&shard) {
             true => PageLookup::Waiting,
             false => PageLookup::NotServed,
         }
+    }
+
+    /// Returns the LSN at which `timeline` is served, whether it is awake or not.
+    pub fn find_served_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        self.replay.get_applied_lsn(timeline).or_else(|| {
+            let (shard, spec) = self.find_served_spec(timeline)?;
+            Some(find_start_position(self.get_view(shard)?, &spec).lsn)
+        })
+    }
+
+    /// Returns the position of `timeline` in the last manifest, if this server holds its shard's claim.
+    pub fn find_checkpoint_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        let (shard, spec) = self.find_served_spec(timeline)?;
+        self.slots[&shard].get_claim()?;
+        Some(find_start_position(self.get_view(shard)?, &spec).lsn)
+    }
+
+    /// Returns the number of timelines in the shards that are served with a claim, or without one.
+    pub fn count_timelines(&self, is_claimed: bool) -> usize {
+        let shards = self.iter_served_shards(is_claimed);
+        (shards.map(|(shard, _)| self.catalog.get_shard_timeline_count(shard))).sum()
     }
 
     /// Removes and returns the commands, oldest first.

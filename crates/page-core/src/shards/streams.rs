@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use walbroker_catalog::{Catalog, ConsumerSpec, TimelineSpec};
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::{Instant, ShardId, StreamEpoch, TimelineId};
 
 use super::{CheckpointView, ShardCommand, ShardTable};
@@ -12,16 +12,9 @@ impl<V: CheckpointView> ShardTable<V> {
     /// Handles a log node's report of a higher claim, which shows that the next manifest exists.
     pub fn handle_fenced_stream(&mut self, now: Instant, timeline: TimelineId) {
         self.now = now;
-        let Some(ConsumerSpec::Shard(shard)) = self
-            .catalog
-            .get_timeline(timeline)
-            .map(|spec| spec.consumer)
-        else {
+        let Some((shard, _)) = self.find_served_spec(timeline) else {
             return;
         };
-        if self.get_view(shard).is_none() {
-            return;
-        }
         match self.slots[&shard].get_claim() {
             Some(_) => self.lose_claim(shard),
             None => self.change_claim(timeline, None),
@@ -30,49 +23,40 @@ impl<V: CheckpointView> ShardTable<V> {
 
     /// Makes `view` the base of a shard without a claim, which frees the deltas that it covers.
     pub(super) fn adopt_view(&mut self, shard: ShardId, view: V) {
-        self.apply_shard_timelines(shard);
+        let Some(previous) = self.get_view(shard).cloned() else {
+            self.get_slot_mut(shard).view = Some(view.clone());
+            self.replay.add_shard(self.now, shard);
+            self.replay.set_followed(shard, true);
+            return self.start_timelines(shard, &view);
+        };
+        assert!(view.get_manifest_number() >= previous.get_manifest_number());
+        self.apply_deletions(shard);
+        // Log nodes do not announce bytes that a lost checkpoint has covered.
+        for timeline in view.list_reverted_timelines(&previous) {
+            self.wake_timeline(timeline);
+        }
+        if view.get_manifest_number() > previous.get_manifest_number() {
+            self.replay.record_manifest(shard);
+        }
+        self.get_slot_mut(shard).view = Some(view.clone());
         let catalog = self.catalog.clone();
-        match self.get_slot_mut(shard).view.replace(view.clone()) {
-            None => {
-                self.replay.add_shard(self.now, shard);
-                self.replay.set_followed(shard, true);
-                for spec in list_shard_timelines(&catalog, shard, &view) {
-                    self.add_timeline(&spec);
-                }
-            }
-            Some(previous) => {
-                assert!(view.get_manifest_number() >= previous.get_manifest_number());
-                if view.get_manifest_number() > previous.get_manifest_number() {
-                    self.replay.record_manifest(shard);
-                }
-                for timeline in self.replay.list_timelines(shard) {
-                    // The lookup costs more than the rest, and few timelines need it.
-                    let get_spec = || catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
-                    let position = (view.find_position(timeline).cloned())
-                        .unwrap_or_else(|| find_start_position(&view, &get_spec()));
-                    if self.replay.adopt_position(position) {
-                        self.replay.clear_pause(timeline);
-                        self.start_stream(&get_spec(), None);
-                    }
-                }
-                self.resume_streams();
+        for timeline in self.replay.list_timelines(shard) {
+            // The lookup costs more than the rest, and few timelines need it.
+            let get_spec = || catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
+            let position = (view.find_position(timeline))
+                .unwrap_or_else(|| find_start_position(&view, &get_spec()));
+            if self.replay.adopt_position(position) {
+                self.replay.clear_pause(timeline);
+                self.start_stream(&get_spec(), None);
             }
         }
-    }
-
-    /// Starts replaying a timeline, unless it is started or its shard is not loaded.
-    pub(super) fn add_timeline(&mut self, spec: &TimelineSpec) {
-        if let ConsumerSpec::Shard(shard) = spec.consumer
-            && let Some(view) = self.get_view(shard)
-            && self.replay.get_applied_lsn(spec.id).is_none()
-        {
-            (self.replay).add_timeline(shard, find_start_position(view, spec));
-            self.start_stream(spec, self.slots[&shard].get_claim());
-        }
+        self.drop_hibernated_timelines(shard);
+        self.resume_streams();
     }
 
     /// Streams a timeline from its applied LSN.
-    fn start_stream(&mut self, spec: &TimelineSpec, claim: Option<u64>) {
+    pub(super) fn start_stream(&mut self, spec: &TimelineSpec, claim: Option<u64>) {
+        self.replay.set_hibernated(spec.id, false);
         let position = self.replay.get_position(spec.id);
         if let (None, ConsumerSpec::Shard(shard)) = (claim, spec.consumer)
             && let Some(view) = self.get_view(shard)
@@ -126,11 +110,13 @@ impl<V: CheckpointView> ShardTable<V> {
         self.publish_claim(&spec, claim);
     }
 
-    /// The holder of a claim reports even a timeline that no verified manifest covers yet.
+    /// The holder of a claim reports even a timeline that no verified manifest covers yet. A replica that
+    /// has missed the last report hibernates only after this one.
     fn publish_claim(&mut self, spec: &TimelineSpec, claim: Option<u64>) {
-        if claim.is_some() {
+        if let (Some(_), ConsumerSpec::Shard(shard)) = (claim, spec.consumer) {
+            let lsn = self.slots[&shard].find_durable_lsn(spec);
             self.commands
-                .push(ShardCommand::ReportDurable(spec.id, spec.start_lsn));
+                .push(ShardCommand::ReportDurable(spec.id, lsn));
         }
     }
 
@@ -141,7 +127,7 @@ impl<V: CheckpointView> ShardTable<V> {
             return;
         };
         let Some(spec) = self.catalog.get_timeline(timeline) else {
-            return self.apply_timeline(timeline);
+            return self.delete_timeline(shard, timeline);
         };
         if self.slots[&shard].get_claim().is_some() {
             self.lose_claim(shard);
@@ -163,29 +149,13 @@ impl<V: CheckpointView> ShardTable<V> {
 
 const TIMELINE_INVARIANT: &str = "every replayed timeline is in the catalog";
 
-fn find_start_position(view: &impl CheckpointView, spec: &TimelineSpec) -> ReplayPosition {
-    view.find_position(spec.id)
-        .cloned()
-        .unwrap_or(ReplayPosition {
-            timeline: spec.id,
-            lsn: spec.start_lsn,
-            ..ReplayPosition::default()
-        })
-}
-
-/// A scan of 200,000 timelines blocks the event loop for milliseconds, so it happens only if the
-/// checkpoint lacks a timeline.
-fn list_shard_timelines(
-    catalog: &Catalog,
-    shard: ShardId,
+pub(super) fn find_start_position(
     view: &impl CheckpointView,
-) -> Vec<TimelineSpec> {
-    let specs: Vec<_> = view
-        .iter_positions()
-        .filter_map(|position| catalog.get_timeline(position.timeline))
-        .collect();
-    if specs.len() == catalog.get_shard_timeline_count(shard) {
-        return specs;
-    }
-    catalog.iter_shard_timelines(shard).collect()
+    spec: &TimelineSpec,
+) -> ReplayPosition {
+    view.find_position(spec.id).unwrap_or(ReplayPosition {
+        timeline: spec.id,
+        lsn: spec.start_lsn,
+        ..ReplayPosition::default()
+    })
 }

@@ -3,7 +3,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::fixture::{Fleet, MEMORY_LIMIT_BYTES, PAGE_COUNT, Server};
 use super::*;
 
-fn is_current(fleet: &Fleet, index: usize) -> bool {
+pub(super) fn is_current(fleet: &Fleet, index: usize) -> bool {
     fleet.verify_page(index, 0, fleet.log.len()).is_some()
 }
 
@@ -270,11 +270,11 @@ fn follower_that_has_not_seen_a_deletion_returns_no_inexact_page() {
 }
 
 #[test]
-fn follower_that_is_still_applying_a_mass_creation_drops_no_checkpointed_timeline() {
+fn follower_that_has_just_seen_a_mass_creation_drops_no_checkpointed_timeline() {
     let (mut fleet, step_count) = (Fleet::new(true), timelines::MAX_CHANGES_PER_TICK);
     fleet.replace_timeline(20 * step_count);
     fleet.handle_catalog(0);
-    fleet.servers[0].table.apply_timeline(1.into());
+    fleet.servers[0].table.wake_timeline(1.into());
     fleet.append_update(0, 0, b"data");
     fleet.run_servers(0..1, 50);
     let position = fleet.manifest.position.clone();
@@ -284,7 +284,7 @@ fn follower_that_is_still_applying_a_mass_creation_drops_no_checkpointed_timelin
     fleet.handle_catalog(1);
     assert_eq!(
         fleet.servers[1].table.get_replay().get_timeline_count(true),
-        1 + step_count
+        1
     );
     for _ in 0..10 {
         fleet.advance_time(Duration::from_secs(1));
@@ -340,7 +340,7 @@ fn measure_lag(fleet: &mut Fleet, commit_lsn: Option<usize>) -> Option<u32> {
     let is_behind = commit_lsn != table.replay.get_applied_lsn(timeline);
     let backlog = is_behind.then_some((timeline, commit_lsn));
     table
-        .measure_lags(table.now, backlog.into_iter())
+        .measure_lags(table.now, backlog.into_iter(), 0)
         .get(&fleet.shard)
         .copied()
 }
@@ -384,5 +384,5 @@ fn server_has_not_caught_up_between_a_pause_and_its_next_tick() {
     assert!(measure_lag(&mut fleet, Some(0)).is_some());
     let table = &mut fleet.servers[1].table;
     let now = table.now + Duration::from_secs(10);
-    assert_eq!(table.measure_lags(now, std::iter::empty()), [].into());
+    assert_eq!(table.measure_lags(now, std::iter::empty(), 0), [].into());
 }

@@ -19,7 +19,7 @@ use walbroker_client::{ConsumerBatch, LogConsumer};
 use walbroker_client_core::consumer::ConsumerEvent;
 use walbroker_core::progress::NodeLoad;
 use walbroker_core::timeouts::PAGE_SERVER_DRAIN_TIMEOUT;
-use walbroker_core::{Instant, NodeId, ShardId};
+use walbroker_core::{Instant, Lsn, NodeId, ShardId, TimelineId};
 use walbroker_page_core::{Checkpoint, ShardLags, ShardSettings, ShardTable, TaskEvent, TaskId};
 use walbroker_proto::v1::HotPage;
 use walbroker_remote_store::checkpoints::ShardView;
@@ -54,6 +54,8 @@ pub(crate) enum Command {
     /// Returns the views of the claimed shards.
     ListShards(Reply<Vec<ShardView>>),
     MeasureLags(Reply<ShardLags>),
+    /// See [`ShardTable::find_checkpoint_lsn`].
+    FindCheckpointLsns(Vec<TimelineId>, Reply<Vec<(TimelineId, Lsn)>>),
     ListUrgentShards(oneshot::Sender<BTreeSet<ShardId>>),
     ReportPrefetch(ShardId),
     /// See [`ShardTable::freeze_changes`].
@@ -192,6 +194,9 @@ impl Server {
             true
         });
         self.applied_log.record_chunks(&batch.chunks);
+        for &activity in &batch.activities {
+            self.shards.handle_activity(activity);
+        }
         for event in &batch.events {
             self.shared.context.event_log.record_event(event);
             match event {
@@ -224,6 +229,11 @@ impl Server {
                 _ = reply.send(Ok(views.collect()))
             }
             Command::MeasureLags(reply) => _ = reply.send(Ok(self.measure_lags(now))),
+            Command::FindCheckpointLsns(timelines, reply) => {
+                let find_lsn =
+                    |timeline| Some((timeline, self.shards.find_checkpoint_lsn(timeline)?));
+                _ = reply.send(Ok(timelines.into_iter().filter_map(find_lsn).collect()))
+            }
             Command::ListUrgentShards(reply) => {
                 _ = reply.send(self.shards.get_replay().list_urgent_shards())
             }
@@ -252,7 +262,11 @@ impl Server {
         let scan_streams = || {
             (
                 now,
-                self.shards.measure_lags(now, self.consumer.iter_backlog()),
+                self.shards.measure_lags(
+                    now,
+                    self.consumer.iter_backlog(),
+                    self.consumer.count_unwatched_nodes(),
+                ),
             )
         };
         self.last_lags.get_or_insert_with(scan_streams).1.clone()
@@ -272,7 +286,8 @@ impl Server {
             metrics, context, ..
         } = &*self.shared;
         let (now, replay) = (self.clock.now(), self.shards.get_replay());
-        let (timeline_count, paused_count) = (
+        let timeline_count = self.shards.count_timelines(true);
+        let (awake_count, paused_count) = (
             replay.get_timeline_count(false),
             replay.get_paused_count(false),
         );
@@ -280,7 +295,14 @@ impl Server {
         let missing_sources = self.consumer.get_missing_sources();
         for (gauge, value) in [
             (&metrics.timelines, timeline_count),
-            (&metrics.followed_timelines, replay.get_timeline_count(true)),
+            (
+                &metrics.followed_timelines,
+                self.shards.count_timelines(false),
+            ),
+            (
+                &metrics.awake_timelines,
+                awake_count + replay.get_timeline_count(true),
+            ),
             (
                 &metrics.paused_timelines,
                 paused_count + replay.get_paused_count(true),
@@ -334,7 +356,7 @@ impl Server {
             .set_ready(has_started && !context.shutdown.is_cancelled());
         self.consumer.publish_load(NodeLoad {
             timeline_count: timeline_count as u32,
-            stream_count: (timeline_count - paused_count) as u32,
+            stream_count: (awake_count - paused_count) as u32,
             ..NodeLoad::default()
         });
     }

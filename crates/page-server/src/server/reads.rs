@@ -28,7 +28,7 @@ impl Server {
         match self.capture_snapshot(&read).transpose() {
             Some(result) => _ = read.reply.send(result),
             None => {
-                self.shards.apply_timeline(read.page.timeline);
+                self.shards.wake_timeline(read.page.timeline);
                 self.read_count += 1;
                 self.waiting_reads
                     .insert((read.page.timeline, read.min_lsn, self.read_count), read);
@@ -86,7 +86,7 @@ impl Server {
         }
     }
 
-    /// Repeats the waiting reads after a timeline has been loaded, deleted or released.
+    /// Repeats the waiting reads after the catalog or a view has changed.
     pub(super) fn revalidate_reads(&mut self) {
         for read in std::mem::take(&mut self.waiting_reads).into_values() {
             self.handle_read(read);
@@ -99,7 +99,7 @@ impl Server {
             .waiting_reads
             .extract_if(.., |_, read| read.deadline <= now || read.reply.is_closed());
         for ((timeline, min_lsn, _), read) in expired {
-            let message = match self.shards.get_replay().get_applied_lsn(timeline) {
+            let message = match self.shards.find_served_lsn(timeline) {
                 Some(lsn) => format!(
                     "timeline {timeline} is applied up to LSN {lsn}, below min_lsn {min_lsn}"
                 ),

@@ -2,7 +2,7 @@
 
 use tokio::sync::watch;
 use tonic::Status;
-use walbroker_core::ShardId;
+use walbroker_core::{Lsn, ShardId};
 use walbroker_page_core::{
     CheckpointRequest, CheckpointStatus, PageServerEvent, ShardCommand, TaskEvent, TaskId,
 };
@@ -43,6 +43,7 @@ impl Server {
         self.shards.handle_task_event(self.clock.now(), task, event);
         self.publish_view(task.shard);
         self.answer_checkpoint_waiters();
+        self.revalidate_reads();
     }
 
     fn publish_view(&mut self, shard: ShardId) {
@@ -90,16 +91,13 @@ impl Server {
     }
 
     pub(super) fn execute_shard_commands(&mut self) {
-        let mut has_changed_streams = false;
-        for command in self.shards.take_commands() {
-            has_changed_streams |= matches!(
-                command,
-                ShardCommand::StartStream { .. } | ShardCommand::StopStream(_)
-            );
-            self.execute_shard_command(command);
-        }
-        if has_changed_streams {
-            self.revalidate_reads();
+        // A repeated read can wake its timeline, which queues further commands.
+        while let commands = self.shards.take_commands()
+            && !commands.is_empty()
+        {
+            for command in commands {
+                self.execute_shard_command(command);
+            }
         }
     }
 
@@ -113,6 +111,7 @@ impl Server {
             ShardCommand::CancelTask(shard) => {
                 self.tasks.remove(&shard);
                 self.publish_view(shard);
+                self.revalidate_reads();
             }
             ShardCommand::WriteCheckpoint {
                 shard,
@@ -136,7 +135,12 @@ impl Server {
             ShardCommand::StopStream(timeline) => {
                 self.consumer.remove_timeline(timeline);
                 self.applied_log.remove_timeline(timeline);
+                self.resume_reads(timeline, Lsn(u64::MAX));
             }
+            ShardCommand::WatchShard(shard) => self.consumer.watch_shard(shard),
+            ShardCommand::UnwatchShard(shard) => self.consumer.unwatch_shard(shard),
+            ShardCommand::PublishIdleProgress(spec, position, durable_lsn) => (self.consumer)
+                .publish_idle_progress(&spec, position.lsn, position.term, durable_lsn),
             ShardCommand::SetPaused(timeline, is_paused) => {
                 self.consumer.set_paused(timeline, is_paused)
             }

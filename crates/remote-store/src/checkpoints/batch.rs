@@ -52,7 +52,7 @@ impl PageBatch {
     pub fn add_page(&mut self, page: PageKey, base: PageContent) {
         for (run_index, block_index) in self.view.find_blocks(page, base.lsn) {
             let (blocks, requests) = (
-                &self.view.runs[run_index].index.blocks,
+                &self.view.runs[run_index].blocks,
                 &mut self.requests[run_index],
             );
             let added = match requests.last_mut() {
@@ -114,7 +114,7 @@ impl PageBatch {
                 let read = store.read_blocks(
                     self.view.shard,
                     run.reference.id,
-                    &run.index.blocks[range.clone()],
+                    &run.blocks[range.clone()],
                 );
                 let keys = std::iter::repeat(run_index).zip(range.clone());
                 reads.push(async move { read.await.map(|blocks| keys.zip(blocks)) });

@@ -46,7 +46,10 @@ impl RemoteStore {
             return Err(StoreError::NotFound { key });
         }
         let complete = self.find_complete_view(known, latest.number, &key).await?;
-        Ok(ShardView::from_manifest(shard, &latest, complete.runs))
+        Ok(ShardView {
+            is_fallback: true,
+            ..ShardView::from_manifest(shard, &latest, complete.runs)
+        })
     }
 
     /// Returns the newest complete view below manifest `number`, which names `missing_key`, or the

@@ -26,8 +26,11 @@ impl RunWriter {
         get_latest: impl Fn() -> ShardView,
     ) -> Result<Run, CheckpointError> {
         let latest = get_latest();
-        let mut positions: Vec<ReplayPosition> = inputs.iter_positions().cloned().collect();
-        positions.retain(|position| latest.find_position(position.timeline).is_some());
+        let mut positions: Vec<ReplayPosition> = inputs.iter_positions().collect();
+        positions.retain(|position| latest.find_lsn(position.timeline).is_some());
+        // Older runs may still have the deleted timelines.
+        let is_complete = self.is_base || inputs.runs.iter().any(|run| run.is_complete());
+        let deleted = (!is_complete).then(|| Vec::from_iter(inputs.list_deleted_timelines()));
         let timelines = Vec::from_iter(positions.iter().map(|position| position.timeline));
         let mut pages = PageCursor::new(inputs);
         let mut next_page = pages.read_next_page(&self.objects).await?;
@@ -58,8 +61,7 @@ impl RunWriter {
                         // Otherwise the whole page would be larger than the deltas that it replaces.
                         let is_whole = self.is_base
                             || has_page_image(&content.delta) && has_image(&inputs.runs, page);
-                        let position = latest.find_position(page.timeline);
-                        is_whole && position.is_some_and(|position| content.lsn <= position.lsn)
+                        is_whole && Some(content.lsn) <= latest.find_lsn(page.timeline)
                     });
                 batch.add_page(page, cached.unwrap_or_default());
             }
@@ -80,7 +82,7 @@ impl RunWriter {
                 Ok(part)
             };
             if next_page.is_none() {
-                return self.finish_run(part.await?, positions).await;
+                return self.finish_run(part.await?, positions, deleted).await;
             }
             self.upload_part(part);
         }

@@ -13,10 +13,12 @@ mod merge;
 mod page_cursor;
 mod page_list;
 mod part;
+mod positions;
 mod run;
 mod run_writer;
 #[cfg(test)]
 mod tests;
+mod timeline_table;
 mod transfer_window;
 mod view;
 mod writer;

@@ -31,7 +31,7 @@ impl<'a> PageCursor<'a> {
             pages: (Box::new(run.iter_listed_pages()) as PageIterator).peekable(),
             unread_blocks: match run.has_page_lists() {
                 true => &[],
-                false => &run.index.blocks,
+                false => &run.blocks,
             },
         });
         Self(cursors.collect())

@@ -1,5 +1,7 @@
 //! The pages of one timeline in one run, packed, because a server keeps such lists in memory.
 
+use std::ops::Range;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use walbroker_core::Lsn;
@@ -47,8 +49,9 @@ impl PageChunk {
         }
     }
 
+    /// Returns its size in [`PackedLists`].
     pub(super) fn compute_memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.lsns) + self.entries.len()
+        size_of::<ChunkHeader>() + size_of_val(&*self.lsns) + self.entries.len()
     }
 
     fn is_valid(&self) -> bool {
@@ -57,7 +60,19 @@ impl PageChunk {
             && self.entries.len() == usize::from(self.page_count) * entry_bytes
             && !self.lsns.is_empty()
     }
+}
 
+/// A [`PageChunk`] in [`PackedLists`].
+#[derive(Clone, Copy)]
+struct ChunkSlice<'a> {
+    first_page: u32,
+    page_count: u16,
+    entry_bytes: u8,
+    lsns: &'a [Lsn],
+    entries: &'a [u8],
+}
+
+impl ChunkSlice<'_> {
     fn get_version(&self, index: usize) -> PageVersion {
         let (entry_bytes, lsn_count) = (usize::from(self.entry_bytes), self.lsns.len() as u64);
         let bytes = self.entries[index * entry_bytes..][..entry_bytes].iter();
@@ -100,21 +115,94 @@ impl PageList {
     pub(super) fn is_valid(&self) -> bool {
         self.0.iter().all(PageChunk::is_valid)
     }
+}
 
-    pub(super) fn find_version(&self, page_number: u32) -> Option<PageVersion> {
-        let end = (self.0).partition_point(|chunk| chunk.first_page <= page_number);
-        self.0[..end].last()?.find_version(page_number)
+/// A chunk's LSNs and entries start where those of the chunk before it end.
+#[derive(Clone, Copy, Debug, Default)]
+struct ChunkHeader {
+    first_page: u32,
+    page_count: u16,
+    entry_bytes: u8,
+    lsn_end: u32,
+    entry_end: u32,
+}
+
+/// The lists of one run in four allocations, because most timelines have few pages.
+#[derive(Debug)]
+pub(super) struct PackedLists {
+    /// For each list, the end of its range of `headers`.
+    list_ends: Box<[u32]>,
+    headers: Box<[ChunkHeader]>,
+    lsns: Box<[Lsn]>,
+    entries: Box<[u8]>,
+}
+
+impl PackedLists {
+    /// Returns `None` if an offset exceeds 32 bits.
+    pub(super) fn from_lists(lists: &[PageList]) -> Option<Self> {
+        let (mut list_ends, mut headers) = (Vec::with_capacity(lists.len()), Vec::new());
+        let (mut lsns, mut entries) = (Vec::new(), Vec::new());
+        for list in lists {
+            for chunk in &list.0 {
+                lsns.extend_from_slice(&chunk.lsns);
+                entries.extend_from_slice(&chunk.entries);
+                headers.push(ChunkHeader {
+                    first_page: chunk.first_page,
+                    page_count: chunk.page_count,
+                    entry_bytes: chunk.entry_bytes,
+                    lsn_end: lsns.len().try_into().ok()?,
+                    entry_end: entries.len().try_into().ok()?,
+                });
+            }
+            list_ends.push(headers.len().try_into().ok()?);
+        }
+        Some(Self {
+            list_ends: list_ends.into(),
+            headers: headers.into(),
+            lsns: lsns.into(),
+            entries: entries.into(),
+        })
     }
 
-    pub(super) fn iter_versions(&self) -> impl Iterator<Item = PageVersion> + Send {
-        (0..self.0.len()).flat_map(move |chunk_index| {
-            let chunk = &self.0[chunk_index];
+    pub(super) fn find_version(&self, list_index: usize, page_number: u32) -> Option<PageVersion> {
+        let range = self.get_chunk_range(list_index);
+        let count =
+            self.headers[range.clone()].partition_point(|header| header.first_page <= page_number);
+        self.get_chunk(range.start + count.checked_sub(1)?)
+            .find_version(page_number)
+    }
+
+    pub(super) fn iter_versions(
+        &self,
+        list_index: usize,
+    ) -> impl Iterator<Item = PageVersion> + Send {
+        self.get_chunk_range(list_index).flat_map(|chunk_index| {
+            let chunk = self.get_chunk(chunk_index);
             (0..chunk.page_count.into()).map(move |index| chunk.get_version(index))
         })
     }
 
+    /// Returns the memory of the chunks.
     pub(super) fn compute_memory_bytes(&self) -> usize {
-        self.0.iter().map(PageChunk::compute_memory_bytes).sum()
+        size_of_val(&*self.headers) + size_of_val(&*self.lsns) + self.entries.len()
+    }
+
+    fn get_chunk_range(&self, list_index: usize) -> Range<usize> {
+        let start = (list_index.checked_sub(1)).map_or(0, |index| self.list_ends[index]);
+        start as usize..self.list_ends[list_index] as usize
+    }
+
+    fn get_chunk(&self, index: usize) -> ChunkSlice<'_> {
+        let previous =
+            (index.checked_sub(1)).map_or_else(Default::default, |index| self.headers[index]);
+        let header = self.headers[index];
+        ChunkSlice {
+            first_page: header.first_page,
+            page_count: header.page_count,
+            entry_bytes: header.entry_bytes,
+            lsns: &self.lsns[previous.lsn_end as usize..header.lsn_end as usize],
+            entries: &self.entries[previous.entry_end as usize..header.entry_end as usize],
+        }
     }
 }
 
@@ -140,9 +228,13 @@ mod tests {
             };
             let expected = Vec::from_iter(pages.keys().copied().filter_map(build_version));
             let list = PageList::from_versions(expected.clone()).unwrap();
-            prop_assert!(list.is_valid() && list.iter_versions().eq(expected));
+            prop_assert!(list.is_valid());
+            let neighbour = PageList::from_versions(expected[expected.len() / 2..].to_vec()).unwrap();
+            let lists = PackedLists::from_lists(&[neighbour, list, PageList::default()]).unwrap();
+            prop_assert!(lists.iter_versions(1).eq(expected));
             for page in pages.keys().flat_map(|page| [page.wrapping_sub(1), *page, page.wrapping_add(1)]) {
-                prop_assert_eq!(list.find_version(page), build_version(page));
+                prop_assert_eq!(lists.find_version(1, page), build_version(page));
+                prop_assert_eq!(lists.find_version(2, page), None);
             }
         }
     }

@@ -4,19 +4,26 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::{Lsn, ShardId, TimelineId};
-use walbroker_page_core::ReplayPosition;
 
 use super::block::PageKey;
 use super::list_budget::ListReservation;
-use super::page_list::PageList;
+use super::page_list::{PackedLists, PageList};
+use super::timeline_table::{TimelineEntry, TimelineTable};
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
 use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
-pub(super) const INDEX_ENVELOPE: Envelope = Envelope {
+/// Holds a [`RunIndex`] and [`PageLists`]. It is the only kind that releases up to 0.5.0 read.
+pub(super) const COMPLETE_INDEX_ENVELOPE: Envelope = Envelope {
     magic: *b"WBPI",
     version: 1,
+};
+
+/// Holds the same after the ids of the deleted timelines.
+pub(super) const SPARSE_INDEX_ENVELOPE: Envelope = Envelope {
+    version: 2,
+    ..COMPLETE_INDEX_ENVELOPE
 };
 
 /// Unique in a shard, because only one process wins each claim. Later runs have higher ids.
@@ -71,31 +78,10 @@ pub(super) struct BlockEntry {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct TimelineEntry {
-    pub(super) position: ReplayPosition,
-    /// The size of the timeline's pages in this run.
-    pub(super) byte_count: u64,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct RunIndex {
-    /// Every timeline that the shard had, in id order, with or without pages in this run.
+    /// In id order, with or without pages in this run.
     pub(super) timelines: Vec<TimelineEntry>,
     pub(super) blocks: Vec<BlockEntry>,
-}
-
-impl RunIndex {
-    pub(super) fn find_timeline_index(&self, timeline: TimelineId) -> Option<usize> {
-        self.timelines
-            .binary_search_by_key(&timeline, |entry| entry.position.timeline)
-            .ok()
-    }
-
-    /// Returns the index of the block whose range includes `page`.
-    pub(super) fn find_block(&self, page: PageKey) -> Option<usize> {
-        let index = self.blocks.partition_point(|block| block.last_page < page);
-        (self.blocks.get(index)?.first_page <= page).then_some(index)
-    }
 }
 
 /// What a run holds of one page.
@@ -113,7 +99,7 @@ pub(super) enum PageLists {
     /// The run was written by a version up to 0.3.0, or its lists exceed the memory budget.
     Absent,
     /// The pages of each of [`RunIndex::timelines`], in ascending order, as releases 0.4.0 and
-    /// 0.5.0 stored them. Never part of a [`Run`].
+    /// 0.5.0 stored them.
     Version1(Vec<Vec<PageVersion>>),
     /// The same pages, packed.
     Version2(Vec<PageList>),
@@ -121,61 +107,96 @@ pub(super) enum PageLists {
 
 impl PageLists {
     /// The lists only save requests, so those of a later format can be ignored.
-    pub(super) fn from_encoded(encoded: &[u8], timeline_count: usize) -> Self {
-        let lists = match postcard::from_bytes(encoded) {
+    pub(super) fn decode_lists(encoded: &[u8], timeline_count: usize) -> Option<PackedLists> {
+        let lists: Option<Vec<_>> = match postcard::from_bytes(encoded) {
             Ok(Self::Version1(lists)) => lists.into_iter().map(PageList::from_versions).collect(),
             Ok(Self::Version2(lists)) => lists.iter().all(PageList::is_valid).then_some(lists),
             _ => None,
         };
-        (lists.filter(|lists| lists.len() == timeline_count)).map_or(Self::Absent, Self::Version2)
-    }
-
-    pub(super) fn get_lists(&self) -> &[PageList] {
-        match self {
-            Self::Absent => &[],
-            Self::Version1(_) => unreachable!("decoding packs the lists"),
-            Self::Version2(lists) => lists,
-        }
+        PackedLists::from_lists(&lists.filter(|lists| lists.len() == timeline_count)?)
     }
 }
 
 #[derive(Debug)]
 pub(super) struct Run {
     pub(super) reference: RunReference,
-    pub(super) index: RunIndex,
-    pub(super) page_lists: PageLists,
-    pub(super) _list_reservation: Option<ListReservation>,
+    pub(super) timelines: TimelineTable,
+    /// In id order. `None` if the run is complete: see [`super::positions`].
+    deleted_timelines: Option<Box<[TimelineId]>>,
+    pub(super) blocks: Vec<BlockEntry>,
+    /// The size of all pages.
+    pub(super) byte_count: u64,
+    /// One list for each of `timelines`.
+    pub(super) page_lists: Option<PackedLists>,
+    _list_reservation: Option<ListReservation>,
 }
 
 impl Run {
+    /// Creates a run without page lists.
+    pub(super) fn new(
+        reference: RunReference,
+        index: RunIndex,
+        deleted_timelines: Option<Vec<TimelineId>>,
+    ) -> Self {
+        Self {
+            reference,
+            byte_count: index.timelines.iter().map(|entry| entry.byte_count).sum(),
+            timelines: TimelineTable::new(index.timelines),
+            deleted_timelines: deleted_timelines.map(Vec::into_boxed_slice),
+            blocks: index.blocks,
+            page_lists: None,
+            _list_reservation: None,
+        }
+    }
+
+    pub(super) fn set_page_lists(&mut self, lists: PackedLists, reservation: ListReservation) {
+        (self.page_lists, self._list_reservation) = (Some(lists), Some(reservation));
+    }
+
     pub(super) fn has_page_lists(&self) -> bool {
-        !matches!(self.page_lists, PageLists::Absent)
+        self.page_lists.is_some()
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.deleted_timelines.is_none()
+    }
+
+    pub(super) fn get_deleted_timelines(&self) -> &[TimelineId] {
+        self.deleted_timelines.as_deref().unwrap_or_default()
+    }
+
+    /// Returns the index of the block whose range includes `page`.
+    pub(super) fn find_block(&self, page: PageKey) -> Option<usize> {
+        let index = self.blocks.partition_point(|block| block.last_page < page);
+        (self.blocks.get(index)?.first_page <= page).then_some(index)
     }
 
     /// Returns `None` if the run has no delta of `page`.
     pub(super) fn find_version(&self, page: PageKey) -> Option<PageVersion> {
-        let timeline_index = self.index.find_timeline_index(page.timeline)?;
-        let PageLists::Version2(lists) = &self.page_lists else {
-            let timeline = &self.index.timelines[timeline_index];
-            return (timeline.byte_count > 0).then_some(PageVersion {
+        let index = self.timelines.find_index(page.timeline)?;
+        let Some(lists) = &self.page_lists else {
+            let row = &self.timelines.rows[index];
+            return (row.byte_count > 0).then_some(PageVersion {
                 page_number: page.page_number,
-                lsn: timeline.position.lsn,
+                lsn: row.lsn,
                 is_image: false,
             });
         };
-        lists[timeline_index].find_version(page.page_number)
+        lists.find_version(index, page.page_number)
     }
 
     /// Iterates in ascending order over the pages in `page_lists`.
     pub(super) fn iter_listed_pages(&self) -> impl Iterator<Item = PageKey> + Send {
-        let lists = self.page_lists.get_lists();
-        (0..lists.len()).flat_map(move |index| {
-            let (timeline, versions) =
-                (self.index.timelines[index].position.timeline, &lists[index]);
-            versions.iter_versions().map(move |version| PageKey {
-                timeline,
-                page_number: version.page_number,
-            })
+        (0..self.timelines.ids.len()).flat_map(|index| self.iter_timeline_pages(index))
+    }
+
+    /// Iterates in ascending order over the listed pages of the timeline at `index`.
+    pub(super) fn iter_timeline_pages(&self, index: usize) -> impl Iterator<Item = PageKey> + Send {
+        let timeline = self.timelines.ids[index];
+        let versions = (self.page_lists.iter()).flat_map(move |lists| lists.iter_versions(index));
+        versions.map(move |version| PageKey {
+            timeline,
+            page_number: version.page_number,
         })
     }
 }
@@ -198,18 +219,23 @@ impl RemoteStore {
         let part = self
             .read_part(&key, Some(reference.index_range.clone()))
             .await?;
-        let (index, extension) = INDEX_ENVELOPE.decode_prefix::<RunIndex>(&key, &part.data)?;
-        let page_lists = PageLists::from_encoded(extension, index.timelines.len());
-        let lists = page_lists.get_lists().iter();
-        let reservation = self.get_page_list_budget().create_reservation().add_lists(
-            lists.map(PageList::compute_memory_bytes).sum(),
-            index.timelines.iter().map(|entry| entry.byte_count).sum(),
-        );
-        Ok(Run {
-            reference,
-            index,
-            page_lists: (reservation.as_ref()).map_or(PageLists::Absent, |_| page_lists),
-            _list_reservation: reservation,
-        })
+        let min_version = COMPLETE_INDEX_ENVELOPE.version;
+        let (version, body) = SPARSE_INDEX_ENVELOPE.verify_body(&key, &part.data, min_version)?;
+        let decoded = if version == min_version {
+            postcard::take_from_bytes(body).map(|(index, rest)| (None, index, rest))
+        } else {
+            postcard::take_from_bytes(body)
+                .map(|((deleted, index), rest)| (Some(deleted), index, rest))
+        };
+        let (deleted_timelines, index, extension) =
+            decoded.map_err(|error| StoreError::from_corruption(&key, error))?;
+        let mut run = Run::new(reference, index, deleted_timelines);
+        if let Some(lists) = PageLists::decode_lists(extension, run.timelines.ids.len())
+            && let Some(reservation) = (self.get_page_list_budget().create_reservation())
+                .add_lists(lists.compute_memory_bytes(), run.byte_count)
+        {
+            run.set_page_lists(lists, reservation);
+        }
+        Ok(run)
     }
 }

@@ -6,19 +6,24 @@ use std::time::Duration;
 use backon::{ExponentialBuilder, Retryable, RetryableWithContext};
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use itertools::{EitherOrBoth, Itertools};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::consume_budget;
 use tokio::task::{JoinError, JoinSet};
-use walbroker_core::ShardId;
-use walbroker_page_core::{Checkpoint, ReplayPosition};
+use walbroker_core::{FormatLevel, ShardId, TimelineId};
+use walbroker_page_core::{Checkpoint, CheckpointView, ReplayPosition};
 
 use super::batch::{PageBatch, PageContent};
 use super::block::PageKey;
 use super::list_budget::ListReservation;
-use super::page_list::{PageChunk, PageList};
+use super::page_list::{PackedLists, PageChunk, PageList};
 use super::part::{PART_BYTES, PartBuilder, PartIndex};
-use super::run::{INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, TimelineEntry};
+use super::run::{
+    COMPLETE_INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, SPARSE_INDEX_ENVELOPE,
+};
+use super::timeline_table::TimelineEntry;
 use super::transfer_window::TransferWindow;
+use super::view::ShardView;
 use super::writer::CheckpointError;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
@@ -37,6 +42,9 @@ pub trait WriteContext: Send + Sync {
     /// Receives the outcome of each attempt to write a part or a commit's manifest. A failed read of the
     /// previous manifest counts as a failed attempt.
     fn report_write(&self, _is_success: bool) {}
+
+    /// Returns the cluster's level, which decides whether runs may be sparse and manifests deleted.
+    fn get_format_level(&self) -> FormatLevel;
 
     /// Returns `page` at any LSN, so that a compaction need not read the changes below it.
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent>;
@@ -182,8 +190,10 @@ impl RunWriter {
         }
     }
 
+    /// Writes the run that follows those of `base`.
     pub(super) async fn write_checkpoint(
         mut self,
+        base: &ShardView,
         checkpoint: &Checkpoint,
     ) -> Result<Run, CheckpointError> {
         let timelines = &checkpoint.timelines;
@@ -218,11 +228,20 @@ impl RunWriter {
                 consume_budget().await;
             }
         }
-        let positions = timelines
-            .iter()
-            .map(|timeline| timeline.position.clone())
+        let changed = timelines.iter().map(|timeline| timeline.position.clone());
+        let mut deleted = checkpoint.deleted_timelines.clone();
+        deleted.retain(|&timeline| base.find_lsn(timeline).is_some());
+        if self.objects.context.get_format_level() >= FormatLevel::TAGGED {
+            return self
+                .finish_run(part, changed.collect(), Some(deleted))
+                .await;
+        }
+        let positions = (base.iter_positions())
+            .filter(|position| deleted.binary_search(&position.timeline).is_err())
+            .merge_join_by(changed, |old, new| old.timeline.cmp(&new.timeline))
+            .map(EitherOrBoth::into_right)
             .collect();
-        self.finish_run(part, positions).await
+        self.finish_run(part, positions, None).await
     }
 
     /// Waits for the memory of the next part, which takes about `output_bytes` and is built from
@@ -271,10 +290,12 @@ impl RunWriter {
     }
 
     /// Stores `last_part` with the index. `positions` are in id order, and include every page's timeline.
+    /// Without `deleted_timelines`, the run is complete.
     pub(super) async fn finish_run(
         mut self,
         last_part: Part,
         positions: Vec<ReplayPosition>,
+        deleted_timelines: Option<Vec<TimelineId>>,
     ) -> Result<Run, CheckpointError> {
         while let Some(result) = self.uploads.join_next().await {
             self.record_upload(result)?;
@@ -282,25 +303,28 @@ impl RunWriter {
         let (part_index, mut data) = last_part.builder.finish_part();
         let (part_number, index_start) = (part_index.number, data.len() as u64);
         self.record_part(part_index);
-        let (index, page_lists) = build_index(self.stored_parts, positions);
-        let page_lists = match self.list_reservation {
-            Some(_) => page_lists,
-            None => PageLists::Absent,
-        };
-        INDEX_ENVELOPE.append_value(&(&index, &page_lists), &mut data);
+        let (index, lists) = build_index(self.stored_parts, positions);
+        let packed_lists = PackedLists::from_lists(&lists).zip(self.list_reservation);
+        let lists =
+            (packed_lists.as_ref()).map_or(PageLists::Absent, |_| PageLists::Version2(lists));
+        match &deleted_timelines {
+            Some(deleted) => {
+                SPARSE_INDEX_ENVELOPE.append_value(&(deleted, &index, lists), &mut data)
+            }
+            None => COMPLETE_INDEX_ENVELOPE.append_value(&(&index, lists), &mut data),
+        }
         let reference = RunReference {
             id: self.id,
             last_part: part_number,
             index_range: index_start..data.len() as u64,
         };
         let key = self.id.format_part_key(self.objects.shard, part_number);
+        let mut run = Run::new(reference, index, deleted_timelines);
+        if let Some((lists, reservation)) = packed_lists {
+            run.set_page_lists(lists, reservation);
+        }
         self.objects.create_with_retries(&key, data.into()).await?;
-        Ok(Run {
-            reference,
-            index,
-            page_lists,
-            _list_reservation: self.list_reservation,
-        })
+        Ok(run)
     }
 
     fn record_part(&mut self, part: PartIndex) {
@@ -339,7 +363,7 @@ impl RunWriter {
 pub(super) fn build_index(
     mut parts: Vec<PartIndex>,
     positions: Vec<ReplayPosition>,
-) -> (RunIndex, PageLists) {
+) -> (RunIndex, Vec<PageList>) {
     let mut lists = Vec::from_iter(positions.iter().map(|_| Vec::new()));
     let timelines = positions.into_iter().map(|position| TimelineEntry {
         position,
@@ -353,13 +377,13 @@ pub(super) fn build_index(
     for part in parts {
         index.blocks.extend(part.blocks);
         for (timeline, chunk, byte_count) in part.pages {
-            let timeline_index = index
-                .find_timeline_index(timeline)
+            let timeline_index = (index.timelines)
+                .binary_search_by_key(&timeline, |entry| entry.position.timeline)
                 .expect("every page has a position");
             lists[timeline_index].push(chunk);
             index.timelines[timeline_index].byte_count += byte_count;
         }
     }
     let lists = lists.into_iter().map(|chunks| PageList(chunks.into()));
-    (index, PageLists::Version2(lists.collect()))
+    (index, lists.collect())
 }

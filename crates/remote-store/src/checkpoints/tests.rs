@@ -1,5 +1,6 @@
 mod lost_objects;
 mod page_lists;
+mod positions;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -12,7 +13,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use tempfile::TempDir;
-use walbroker_core::{CatalogVersion, Generation, Lsn, NodeId, ShardId};
+use walbroker_core::{CatalogVersion, FormatLevel, Generation, Lsn, NodeId, ShardId};
 use walbroker_page_core::{
     Checkpoint, PAGE_SIZE, PageChanges, PageDelta, ReplayPosition, TimelineCheckpoint, apply_delta,
 };
@@ -21,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::block::{BLOCK_ENVELOPE, Block};
 use super::manifest::{MANIFEST_ENVELOPE, Manifest, format_manifest_key};
 use super::part::PartBuilder;
-use super::run::{INDEX_ENVELOPE, PageLists, RunId, RunIndex, RunReference};
+use super::run::{COMPLETE_INDEX_ENVELOPE, PageLists, RunId, RunIndex, RunReference};
 use super::run_writer::build_index;
 use super::*;
 use crate::{ObjectReference, RemoteStore, StoreError, StoreSettings};
@@ -35,7 +36,9 @@ const CLAIMANT: Claimant = Claimant {
 };
 
 #[derive(Clone, Default)]
-struct CachedPages(Arc<Mutex<HashMap<PageKey, PageContent>>>);
+struct CachedPages(Arc<Mutex<HashMap<PageKey, PageContent>>>, IsBeforeGate);
+
+type IsBeforeGate = bool;
 
 impl WriteContext for CachedPages {
     fn report_retry(&self, error: &StoreError) {
@@ -47,6 +50,14 @@ impl WriteContext for CachedPages {
         _: &'a ObjectReference,
     ) -> BoxFuture<'a, Result<(), StoreError>> {
         Box::pin(async { Ok(()) })
+    }
+
+    fn get_format_level(&self) -> FormatLevel {
+        if self.1 {
+            FormatLevel::POSITIONAL
+        } else {
+            FormatLevel::LATEST
+        }
     }
 
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent> {
@@ -148,6 +159,7 @@ fn create_checkpoint(timelines: Range<u128>, pages: Range<u32>, value: u8) -> Ch
     });
     Checkpoint {
         timelines: timelines.collect(),
+        ..Checkpoint::default()
     }
 }
 
@@ -258,10 +270,11 @@ async fn compaction_of_a_run_with_several_parts_drops_a_deleted_timeline() {
         .write_checkpoint(&create_checkpoint(0..2, 0..1100, 1), VERSION)
         .await
         .unwrap();
-    writer
-        .write_checkpoint(&create_checkpoint(1..2, 0..0, 1), VERSION)
-        .await
-        .unwrap();
+    let deletion = Checkpoint {
+        deleted_timelines: vec![0.into()],
+        ..Checkpoint::default()
+    };
+    writer.write_checkpoint(&deletion, VERSION).await.unwrap();
     writer.compact_runs(false).await.unwrap().unwrap();
     writer.delete_unused_objects().await.unwrap();
     let sizes = fixture.list_run_sizes().await;
@@ -413,7 +426,7 @@ async fn runs_without_page_lists_are_read_and_merged() {
     }
     let mut view = fixture.find_latest().await;
     for run in &mut view.runs[1..] {
-        Arc::get_mut(run).unwrap().page_lists = PageLists::Absent;
+        Arc::get_mut(run).unwrap().page_lists = None;
     }
     let (writer, view) = fixture.claim_after(view).await.unwrap();
     for view in [
@@ -489,12 +502,12 @@ proptest! {
         let manifest = Manifest { nonce: [0; 8], claimant: CLAIMANT, runs: vec![reference] };
         let is_decodable = |encoded: &[u8]| {
             Block::from_encoded("", &Bytes::copy_from_slice(encoded)).is_ok()
-                || INDEX_ENVELOPE.decode_value::<RunIndex>("", encoded).is_ok()
+                || COMPLETE_INDEX_ENVELOPE.decode_value::<RunIndex>("", encoded).is_ok()
                 || MANIFEST_ENVELOPE.decode_value::<Manifest>("", encoded).is_ok()
         };
         for encoded in [
             BLOCK_ENVELOPE.encode_value(&vec![(page, delta)]),
-            INDEX_ENVELOPE.encode_value(&run_index),
+            COMPLETE_INDEX_ENVELOPE.encode_value(&run_index),
             MANIFEST_ENVELOPE.encode_value(&manifest),
         ] {
             prop_assert!(is_decodable(&encoded));

@@ -6,11 +6,11 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{CatalogVersion, Lsn, ShardId, TimelineId};
-use walbroker_page_core::{CheckpointView, ReplayPosition, RunSize};
+use walbroker_page_core::RunSize;
 
 use super::block::PageKey;
 use super::manifest::{StoredManifest, format_manifest_key};
-use super::page_list::PageList;
+use super::page_list::PackedLists;
 use super::run::{Run, RunId};
 use crate::{ObjectReference, RemoteStore, StoreError};
 
@@ -26,31 +26,10 @@ pub struct ShardView {
     /// The nonce of the manifest, or of an earlier one with the same runs.
     pub(super) claim_nonce: Option<[u8; 8]>,
     pub(super) catalog_version: CatalogVersion,
-    /// Oldest first. The newest holds the shard's timelines and their positions.
+    /// Oldest first.
     pub(super) runs: Vec<Arc<Run>>,
-}
-
-impl CheckpointView for ShardView {
-    fn get_manifest_number(&self) -> u64 {
-        self.manifest_number
-    }
-
-    fn get_catalog_version(&self) -> CatalogVersion {
-        self.catalog_version
-    }
-
-    fn iter_positions(&self) -> impl Iterator<Item = &ReplayPosition> {
-        self.runs
-            .last()
-            .into_iter()
-            .flat_map(|run| &run.index.timelines)
-            .map(|entry| &entry.position)
-    }
-
-    fn find_position(&self, timeline: TimelineId) -> Option<&ReplayPosition> {
-        let index = &self.runs.last()?.index;
-        Some(&index.timelines[index.find_timeline_index(timeline)?].position)
-    }
+    /// See [`walbroker_page_core::CheckpointView::is_fallback`].
+    pub(super) is_fallback: bool,
 }
 
 impl RemoteStore {
@@ -104,7 +83,7 @@ impl RemoteStore {
     /// Reads and verifies every block of `view`, one object at a time.
     pub async fn verify_runs(&self, view: &ShardView) -> Result<(), StoreError> {
         for run in &view.runs {
-            for blocks in (run.index.blocks).chunk_by(|left, right| left.part == right.part) {
+            for blocks in (run.blocks).chunk_by(|left, right| left.part == right.part) {
                 self.read_blocks(view.shard, run.reference.id, blocks)
                     .await?;
             }
@@ -123,6 +102,7 @@ impl ShardView {
             claim_nonce: None,
             catalog_version: CatalogVersion::default(),
             runs: Vec::new(),
+            is_fallback: false,
         }
     }
 
@@ -138,6 +118,7 @@ impl ShardView {
             claim_nonce: Some(stored.manifest.nonce),
             catalog_version: stored.manifest.claimant.catalog_version,
             runs,
+            is_fallback: false,
         }
     }
 
@@ -171,7 +152,7 @@ impl ShardView {
     pub(super) fn list_parts(&self, is_selected: impl Fn(RunId) -> bool) -> Vec<(String, u64)> {
         let mut parts = Vec::new();
         for run in self.runs.iter().filter(|run| is_selected(run.reference.id)) {
-            let (blocks, reference) = (run.index.blocks.iter(), &run.reference);
+            let (blocks, reference) = (run.blocks.iter(), &run.reference);
             let ends = blocks.map(|block| (block.part, block.range.end));
             let ends = ends.chain([(reference.last_part, reference.index_range.end)]);
             let sizes = ends.rev().dedup_by(|left, right| left.0 == right.0);
@@ -195,10 +176,9 @@ impl ShardView {
     /// Returns the memory that the page lists take beyond the 0.5% of the stored size that a server
     /// allows for indexes. They count twice, because a merge holds those of its inputs and its output.
     pub fn compute_excess_index_bytes(&self) -> u64 {
-        let lists = self.runs.iter().flat_map(|run| run.page_lists.get_lists());
-        let list_bytes: usize = lists.map(PageList::compute_memory_bytes).sum();
-        let entries = self.runs.iter().flat_map(|run| &run.index.timelines);
-        let stored_bytes: u64 = entries.map(|entry| entry.byte_count).sum();
+        let lists = self.runs.iter().filter_map(|run| run.page_lists.as_ref());
+        let list_bytes: usize = lists.map(PackedLists::compute_memory_bytes).sum();
+        let stored_bytes: u64 = self.runs.iter().map(|run| run.byte_count).sum();
         (2 * list_bytes as u64).saturating_sub(stored_bytes / 200)
     }
 
@@ -232,34 +212,36 @@ impl ShardView {
         let lists = self
             .iter_runs_outside(previous)
             .map(|run| run.iter_listed_pages());
-        Box::new(lists.kmerge().dedup().filter(|&page| {
-            let position = previous.find_position(page.timeline);
-            self.find_position(page.timeline).is_some()
-                && position.is_none_or(|position| self.find_page_lsn(page) > position.lsn)
+        let mut last_timeline: Option<(TimelineId, _, _)> = None;
+        Box::new(lists.kmerge().dedup().filter(move |&page| {
+            last_timeline.take_if(|(timeline, ..)| *timeline != page.timeline);
+            let (_, old_lsn, new_lsn) = *last_timeline.get_or_insert_with(|| {
+                let timeline = page.timeline;
+                (
+                    timeline,
+                    previous.find_lsn(timeline),
+                    self.find_lsn(timeline),
+                )
+            });
+            new_lsn.is_some() && old_lsn.is_none_or(|lsn| self.find_page_lsn(page) > lsn)
         }))
     }
 
     /// Iterates over the pages of the timelines that `next` lacks, with repetitions.
-    pub fn iter_deleted_pages(&self, next: &Self) -> impl Iterator<Item = PageKey> {
-        let is_deleted = |timeline| next.find_position(timeline).is_none();
-        let has_deletion = self
-            .iter_positions()
-            .any(|position| is_deleted(position.timeline));
-        let runs = self.runs.iter().filter(move |_| has_deletion);
-        runs.flat_map(|run| run.iter_listed_pages())
-            .filter(move |page| is_deleted(page.timeline))
+    pub fn iter_deleted_pages<'a>(&'a self, next: &'a Self) -> impl Iterator<Item = PageKey> {
+        let deletions =
+            (next.iter_position_changes(self)).filter(|change| change.new_lsn.is_none());
+        deletions.flat_map(|change| {
+            self.runs.iter().flat_map(move |run| {
+                let index = run.timelines.find_index(change.timeline);
+                index
+                    .into_iter()
+                    .flat_map(|index| run.iter_timeline_pages(index))
+            })
+        })
     }
 
-    /// Returns the bytes of log that this view covers beyond `previous`, in the timelines of both.
-    pub fn count_log_bytes_since(&self, previous: &Self) -> u64 {
-        let distances = self.iter_positions().filter_map(|position| {
-            let start = previous.find_position(position.timeline)?;
-            position.lsn.0.checked_sub(start.lsn.0)
-        });
-        distances.sum()
-    }
-
-    fn iter_runs_outside(&self, other: &Self) -> impl Iterator<Item = &Arc<Run>> {
+    pub(super) fn iter_runs_outside(&self, other: &Self) -> impl Iterator<Item = &Arc<Run>> {
         self.runs.iter().filter(|run| {
             other
                 .runs
@@ -279,7 +261,7 @@ impl ShardView {
             if version.lsn <= base_lsn {
                 break;
             }
-            blocks.extend(run.index.find_block(page).map(|index| (run_index, index)));
+            blocks.extend(run.find_block(page).map(|index| (run_index, index)));
             if version.is_image {
                 break;
             }
@@ -288,14 +270,15 @@ impl ShardView {
     }
 
     pub(super) fn compute_run_sizes(&self, is_merging: impl Fn(RunId) -> bool) -> Vec<RunSize> {
+        let deleted_timelines = self.list_deleted_timelines();
         let compute_size = |run: &Arc<Run>| {
-            let entries = run.index.timelines.iter();
-            let deleted = entries
-                .clone()
-                .filter(|entry| self.find_position(entry.position.timeline).is_none());
+            let indexes = (deleted_timelines.iter()).filter_map(|&id| run.timelines.find_index(id));
             RunSize {
-                total_bytes: entries.map(|entry| entry.byte_count).sum(),
-                deleted_bytes: deleted.map(|entry| entry.byte_count).sum(),
+                // Only a merge with the oldest run drops the ids of deleted timelines.
+                total_bytes: run.byte_count + size_of_val(run.get_deleted_timelines()) as u64,
+                deleted_bytes: indexes
+                    .map(|index| run.timelines.rows[index].byte_count)
+                    .sum(),
                 is_merging: is_merging(run.reference.id),
             }
         };

@@ -163,9 +163,15 @@ impl ShardWriter {
         checkpoint: &Checkpoint,
         catalog_version: CatalogVersion,
     ) -> Result<ShardView, CheckpointError> {
-        let guard = self.allocate_run(&mut *self.chain_end.lock().await, &[]);
+        let (guard, base) = {
+            let mut chain_end = self.chain_end.lock().await;
+            (
+                self.allocate_run(&mut chain_end, &[]),
+                chain_end.view.clone(),
+            )
+        };
         let writer = RunWriter::new(self.objects.clone(), guard.output, false);
-        let run = writer.write_checkpoint(checkpoint).await?;
+        let run = writer.write_checkpoint(&base, checkpoint).await?;
         let mut chain_end = self.chain_end.lock().await;
         let mut runs = chain_end.view.runs.clone();
         runs.push(Arc::new(run));
@@ -307,6 +313,7 @@ impl ShardWriter {
             claim_nonce: Some(manifest.nonce),
             catalog_version: chain_end.claimant.catalog_version,
             runs,
+            is_fallback: false,
         };
         Ok(())
     }

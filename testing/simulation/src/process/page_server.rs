@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use walbroker_catalog::{ConsumerSpec, TimelineSpec};
+use walbroker_catalog::TimelineSpec;
 use walbroker_client_core::consumer::{Activity, Consumer, ConsumerEvent};
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_core::protocol::RequestBody;
@@ -27,8 +27,6 @@ pub(crate) struct PageServerProcess {
     pub(crate) consumer: Consumer,
     shards: ShardTable<Manifest>,
     streams: BTreeMap<TimelineId, AppliedLog>,
-    /// What a stream reports again when its timeline wakes.
-    durable_lsns: BTreeMap<TimelineId, Lsn>,
     /// A task starts once its shard has a timeline, because most simulated shards never get one.
     queued_tasks: BTreeMap<ShardId, (TaskId, StoreTask<Manifest>)>,
     /// The task that holds each claim, and the last manifest that it has tried to create.
@@ -66,7 +64,6 @@ impl PageServerProcess {
                 },
             }),
             streams: BTreeMap::new(),
-            durable_lsns: BTreeMap::new(),
             queued_tasks: BTreeMap::new(),
             writers: BTreeMap::new(),
             shard_tick_time: environment.now,
@@ -79,7 +76,7 @@ impl PageServerProcess {
     }
 
     pub(crate) fn get_applied_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
-        self.shards.get_replay().get_applied_lsn(timeline)
+        self.shards.find_served_lsn(timeline)
     }
 
     fn handle_tick(&mut self, environment: &mut Environment<'_>) {
@@ -202,10 +199,11 @@ impl PageServerProcess {
                 catalog_version,
             } => {
                 let (id, manifest) = self.writers.get_mut(&shard).expect("the shard is claimed");
-                manifest.position = checkpoint
-                    .timelines
-                    .first()
-                    .map(|entry| entry.position.clone());
+                if let Some(entry) = checkpoint.timelines.first() {
+                    manifest.position = Some(entry.position.clone());
+                } else if !checkpoint.deleted_timelines.is_empty() {
+                    manifest.position = None;
+                }
                 for entry in &checkpoint.timelines {
                     for (page_number, delta) in entry.pages.list_deltas() {
                         manifest.pages.apply_delta(page_number, delta);
@@ -237,11 +235,6 @@ impl PageServerProcess {
                             true => "page.discarded",
                             false => "follower.restarted",
                         });
-                }
-                if let ConsumerSpec::Shard(shard) = spec.consumer
-                    && environment.world.settings.has_hibernation()
-                {
-                    self.consumer.watch_shard(shard);
                 }
                 self.consumer.add_timeline(&spec, claim, lsn, term);
                 self.register_timeline(&spec);
@@ -275,9 +268,12 @@ impl PageServerProcess {
                 environment
                     .world
                     .check_durable_lsn(timeline, lsn, is_follower);
-                let durable_lsn = self.durable_lsns.entry(timeline).or_default();
-                *durable_lsn = lsn.max(*durable_lsn);
                 self.consumer.report_durable(timeline, lsn);
+            }
+            ShardCommand::WatchShard(shard) => self.consumer.watch_shard(shard),
+            ShardCommand::UnwatchShard(shard) => self.consumer.unwatch_shard(shard),
+            ShardCommand::PublishIdleProgress(spec, _, durable_lsn) => {
+                (environment.world).check_durable_lsn(spec.id, durable_lsn, false)
             }
             ShardCommand::RefreshCatalog => self.catalog.needs_refresh = true,
             ShardCommand::SignalBacklog => {
@@ -304,25 +300,6 @@ impl PageServerProcess {
                 .progress
                 .state
                 .register_timeline(spec.id, Some(spec.tenant)),
-        }
-    }
-
-    fn handle_activity(&mut self, activity: Activity) {
-        match activity {
-            Activity::Woken(timeline) if !self.consumer.has_stream(timeline) => {
-                let spec = self.catalog.current.get_timeline(timeline);
-                let (Some(stream), Some(spec)) = (self.streams.get(&timeline), spec) else {
-                    return;
-                };
-                self.consumer
-                    .add_timeline(&spec, stream.epoch.claim, stream.lsn, stream.term);
-                self.register_timeline(&spec);
-                if let Some(&lsn) = self.durable_lsns.get(&timeline) {
-                    self.consumer.report_durable(timeline, lsn);
-                }
-            }
-            Activity::Hibernated(timeline) => self.progress.unregister_timeline(timeline),
-            _ => {}
         }
     }
 
@@ -358,7 +335,10 @@ impl PageServerProcess {
             self.shards.apply_chunk(&chunk);
         }
         for activity in self.consumer.take_activities() {
-            self.handle_activity(activity);
+            if let Activity::Hibernated(timeline) = activity {
+                self.progress.unregister_timeline(timeline);
+            }
+            self.shards.handle_activity(activity);
         }
         for report in self.progress.take_reports(environment) {
             self.consumer.handle_report(&report);

@@ -26,6 +26,10 @@ impl WriteContext for Verifier {
         })
     }
 
+    fn get_format_level(&self) -> FormatLevel {
+        FormatLevel::LATEST
+    }
+
     fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {
         None
     }
@@ -229,7 +233,7 @@ async fn corrupt_first_block_fails_the_verification_of_runs() {
     let key = view.runs[0].reference.id.format_part_key(SHARD, 0);
     let path = fixture.directory.path().join(key);
     let mut content = std::fs::read(&path).unwrap();
-    content[view.runs[0].index.blocks[0].range.end as usize - 1] ^= 1;
+    content[view.runs[0].blocks[0].range.end as usize - 1] ^= 1;
     std::fs::write(path, content).unwrap();
     let result = fixture.store.verify_runs(&view).await;
     assert!(matches!(result, Err(StoreError::Corrupt { .. })));
@@ -255,6 +259,10 @@ impl<R: Fn() + Send + Sync, V: Fn(&str) -> bool + Send + Sync> WriteContext
                 .then_some(())
                 .ok_or(StoreError::Unverified { key })
         })
+    }
+
+    fn get_format_level(&self) -> FormatLevel {
+        FormatLevel::LATEST
     }
 
     fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {

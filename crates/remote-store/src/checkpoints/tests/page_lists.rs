@@ -12,8 +12,8 @@ fn unpacked_lists_of_earlier_releases_are_read() {
             is_image,
         });
     let encoded = [1, 1, 2, 3, 70, 1, 0x84, 7, 50, 0];
-    let lists = PageLists::from_encoded(&encoded, 1);
-    assert!(lists.get_lists()[0].iter_versions().eq(versions));
+    let lists = PageLists::decode_lists(&encoded, 1).unwrap();
+    assert!(lists.iter_versions(0).eq(versions));
 }
 
 #[tokio::test]
@@ -67,7 +67,7 @@ async fn page_lists_stay_within_their_budget_through_checkpoints_merges_and_load
         if let Some(compaction) = writer.compact_runs(false).await.unwrap() {
             (view, merge_count) = (compaction.view, merge_count + 1);
         }
-        let lists = view.runs.iter().flat_map(|run| run.page_lists.get_lists());
+        let lists = view.runs.iter().flat_map(|run| &run.page_lists);
         let list_bytes: usize = lists.map(|list| list.compute_memory_bytes()).sum();
         let stored_bytes: u64 = view.list_parts(|_| true).iter().map(|part| part.1).sum();
         assert!(list_bytes as u64 <= LIMIT_BYTES + stored_bytes / 200);

@@ -1,7 +1,7 @@
 //! Extends a shard's manifest chain from the test process, as another fleet's page server would.
 
 use futures::future::BoxFuture;
-use walbroker_core::{Generation, ShardId};
+use walbroker_core::{FormatLevel, Generation, ShardId};
 use walbroker_page_core::{Checkpoint, CheckpointView, TimelineCheckpoint};
 use walbroker_remote_store::checkpoints::{
     CheckpointError, Claimant, PageContent, PageKey, ShardView, ShardWriter, TransferBudget,
@@ -16,6 +16,10 @@ struct UncheckedContext;
 
 impl WriteContext for UncheckedContext {
     fn report_retry(&self, _: &StoreError) {}
+
+    fn get_format_level(&self) -> FormatLevel {
+        FormatLevel::LATEST
+    }
 
     fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {
         None
@@ -65,6 +69,7 @@ pub(super) async fn write_update(fixture: &Fixture, writer: &ShardWriter) -> Sha
     timeline.pages.push_patch(0, 0, b"diverged", lsn);
     let checkpoint = Checkpoint {
         timelines: vec![timeline],
+        ..Checkpoint::default()
     };
     let commit = writer.write_checkpoint(&checkpoint, view.get_catalog_version());
     commit.await.unwrap()
