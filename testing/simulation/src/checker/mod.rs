@@ -44,7 +44,7 @@ pub(crate) struct History {
     lease_requests: FxHashMap<u64, (LeaseEpoch, NodeId)>,
     /// The last lease that each replica has granted since it was created.
     pub(crate) last_grants: FxHashMap<(TimelineId, NodeId), (LeaseEpoch, NodeId)>,
-    publications: FxHashMap<(TimelineId, NodeId), Vec<Progress>>,
+    publications: FxHashMap<(TimelineId, NodeId), Vec<(walbroker_core::Generation, Progress)>>,
     /// The replicas that have lost their disk and have not been verified since.
     pub(crate) lost_replicas: BTreeSet<(TimelineId, NodeId)>,
     /// The replicas that have started on a damaged disk and have not been verified since. Unlike

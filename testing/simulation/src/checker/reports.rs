@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use walbroker_core::progress::{Progress, Report};
-use walbroker_core::{NodeId, TimelineId};
+use walbroker_core::{Generation, NodeId, TimelineId};
 
 use crate::world::World;
 
@@ -12,13 +12,14 @@ impl World {
         &mut self,
         timeline: TimelineId,
         node: NodeId,
+        generation: Generation,
         progress: Progress,
     ) {
         self.history
             .publications
             .entry((timeline, node))
             .or_default()
-            .push(progress);
+            .push((generation, progress));
     }
 
     /// Checks a log node's report against its disk and the object store.
@@ -61,9 +62,13 @@ impl World {
     }
 }
 
-/// For one subscriber, the index of the last publication that it received from each publisher.
+/// The disk generation of a publication's process, and then the publication's index in time. A
+/// replaced machine can run again, and its successor's earlier reports still supersede its own.
+type Rank = (Generation, usize);
+
+/// For one subscriber, the rank of the last publication that it received from each publisher.
 #[derive(Default)]
-pub(crate) struct ReportOrder(BTreeMap<(TimelineId, NodeId), usize>);
+pub(crate) struct ReportOrder(BTreeMap<(TimelineId, NodeId), Rank>);
 
 impl ReportOrder {
     pub(crate) fn remove_timeline(&mut self, timeline: TimelineId) {
@@ -72,12 +77,61 @@ impl ReportOrder {
 
     pub(crate) fn check_report(&mut self, world: &World, report: &Report) {
         let key = (report.timeline, report.node);
-        let index = self.0.entry(key).or_default();
-        let offset = world.history.publications[&key][*index..]
-            .iter()
-            .position(|progress| *progress == report.progress);
-        *index += offset.unwrap_or_else(|| {
+        let rank = self.0.entry(key).or_default();
+        let publications = &world.history.publications[&key];
+        *rank = find_rank(publications, *rank, &report.progress).unwrap_or_else(|| {
             panic!("P4: a subscriber receives an unpublished or superseded {report:?}")
         });
+    }
+}
+
+/// Returns the lowest rank from `min_rank` on at which `progress` was published.
+fn find_rank(
+    publications: &[(Generation, Progress)],
+    min_rank: Rank,
+    progress: &Progress,
+) -> Option<Rank> {
+    let ranks = publications
+        .iter()
+        .enumerate()
+        .map(|(index, (generation, published))| ((*generation, index), published));
+    let is_match =
+        |(rank, published): &(Rank, &Progress)| *rank >= min_rank && *published == progress;
+    // Most reports follow the last one closely, so only a change of the disk needs the whole list.
+    let mut same_disk = ranks
+        .clone()
+        .skip(min_rank.1)
+        .filter(|(rank, _)| rank.0 == min_rank.0);
+    let found = same_disk
+        .find(is_match)
+        .or_else(|| ranks.filter(is_match).min_by_key(|(rank, _)| *rank));
+    found.map(|(rank, _)| rank)
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::Lsn;
+
+    use super::*;
+
+    #[test]
+    fn reports_are_ordered_by_disk_and_then_by_time() {
+        let build_progress = |lsn| Progress {
+            flush_lsn: Lsn(lsn),
+            ..Progress::default()
+        };
+        // The replaced machine publishes LSN 3 after its successor has published LSN 2.
+        let publications = [(1, 0), (1, 1), (2, 2), (1, 3), (2, 4)]
+            .map(|(generation, lsn)| (Generation(generation), build_progress(lsn)));
+        let is_accepted = |lsns: &[u64]| {
+            let receive_report = |rank, &lsn| find_rank(&publications, rank, &build_progress(lsn));
+            lsns.iter()
+                .try_fold(Rank::default(), receive_report)
+                .is_some()
+        };
+        assert!(is_accepted(&[0, 1, 1, 3, 2, 4]));
+        for lsns in [&[1, 0][..], &[2, 3], &[4, 2], &[3, 1], &[5]] {
+            assert!(!is_accepted(lsns), "{lsns:?}");
+        }
     }
 }

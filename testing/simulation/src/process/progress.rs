@@ -54,9 +54,18 @@ impl ProgressClient {
         timeline: TimelineId,
         progress: Progress,
     ) {
+        let reporter = self
+            .participant
+            .reporter
+            .as_ref()
+            .expect("a node has a reporter");
+        let generation = match reporter.role {
+            NodeRole::LogNode => reporter.incarnation.generation.get_disk_generation(),
+            NodeRole::PageServer => reporter.incarnation.generation,
+        };
         environment
             .world
-            .record_publication(timeline, environment.id.node, progress);
+            .record_publication(timeline, reporter.node, generation, progress);
         self.state.publish_progress(timeline, progress);
     }
 
