@@ -238,10 +238,11 @@ impl Subscriber {
     }
 
     /// Any commit reaches one of two members. With fewer, silence does not show that the log is idle.
+    /// After a seal each cursor asks a quorum for the end, which needs no stream and has its own timeout.
     fn check_quorums(&mut self) {
         for (&timeline, state) in &mut self.timelines {
             let is_usable = |node: &NodeId| self.consumer.is_member_usable(timeline, *node);
-            if state.members.into_iter().filter(is_usable).count() >= 2 {
+            if state.has_seal || state.members.into_iter().filter(is_usable).count() >= 2 {
                 if state.reset_checks() {
                     self.updates.push((timeline, FeedUpdate::Recovered));
                 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use walbroker_client::Client;
+use walbroker_client::{Client, ClientError};
 use walbroker_core::Lsn;
 use walbroker_core::protocol::ReplicaState;
 
@@ -113,4 +113,34 @@ async fn previous_replica_elects_commits_and_serves_beside_one_and_two_upgraded_
             fixture.wait_for_replicas(&client, &NODES).await;
         }
     }
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
+async fn subscription_beside_two_previous_replicas_ends_at_the_seal() {
+    let _permit = acquire_cluster_permit().await;
+    let mut fixture = Fixture::start().await;
+    fixture.restart_node(LOG_NODE, BINARY).await;
+    let client = fixture.cluster.connect_client().await;
+    let timeline = fixture.timeline.parse().unwrap();
+    let end_lsn = Lsn(fixture.expected_log.len() as u64);
+    let subscriber = fixture
+        .cluster
+        .connect_administrator(Duration::from_secs(5))
+        .await
+        .unwrap();
+    let mut subscription = subscriber
+        .get_reader()
+        .subscribe(timeline, end_lsn)
+        .await
+        .unwrap();
+    // One source cannot show that the log is idle.
+    let error = subscription.next_chunk().await.unwrap_err();
+    assert!(matches!(error, ClientError::NoQuorum { .. }), "{error}");
+
+    assert_eq!(client.seal_timeline(timeline).await.unwrap(), end_lsn);
+    wait_until("the subscription ends", async || {
+        matches!(subscription.next_chunk().await, Ok(None))
+    })
+    .await;
 }
