@@ -2,12 +2,13 @@
 //! thread of their own, so that the loop receives the next batch meanwhile.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+use walbroker_core::FormatLevel;
 use walbroker_core::storage::WriteOperation;
 use walbroker_log_node_core::DiskUsage;
 use walbroker_log_store::{LogReader, LogRepairer, LogStore, StoreError};
@@ -34,6 +35,8 @@ struct SharedStore {
     /// `None` after a failure: the store is dropped before its error is reported, so that it can
     /// be reopened.
     store: Mutex<Option<LogStore>>,
+    /// The cluster's, which the loop sets without waiting for a write.
+    format_level: AtomicU32,
     results: mpsc::UnboundedSender<WriteResult>,
 }
 
@@ -81,6 +84,7 @@ impl Disk {
         let (result_sender, results) = mpsc::unbounded_channel();
         let shared = Arc::new(SharedStore {
             store: Mutex::new(Some(store)),
+            format_level: AtomicU32::new(FormatLevel::default().0),
             results: result_sender,
         });
         let thread_shared = shared.clone();
@@ -101,6 +105,10 @@ impl Disk {
             batches,
             results,
         }
+    }
+
+    pub(crate) fn raise_format_level(&self, level: FormatLevel) {
+        self.shared.format_level.fetch_max(level.0, Relaxed);
     }
 
     pub(crate) fn publish_stall(&self, is_writing: bool) {
@@ -216,6 +224,8 @@ impl SharedStore {
 
     fn use_store(&self, call: impl FnOnce(&mut LogStore) -> WriteResult) -> Option<WriteResult> {
         let mut store = self.store.lock();
+        let level = FormatLevel(self.format_level.load(Relaxed));
+        store.as_mut()?.raise_format_level(level);
         let result = call(store.as_mut()?);
         store.take_if(|_| result.is_err());
         Some(result)

@@ -259,6 +259,7 @@ impl EventLoop {
                     return Err(NodeRemoved(self.node_id).into());
                 }
                 self.node.handle_catalog(self.clock.now(), &catalog);
+                self.disk.raise_format_level(catalog.get_format_level());
             }
             Some(inspection) = self.health.inspections.recv() => self.health.answer_inspection(self.clock.now(), &mut self.node, &self.disk.detached, inspection),
         }

@@ -34,6 +34,11 @@ impl AppendBuffer {
         (self.sealed_chunks.len() * CHUNK_SIZE + self.open_chunk.len()) as u64
     }
 
+    /// Returns a position above those of all records, and at most that of the next.
+    pub(crate) fn get_end_position(&self) -> u64 {
+        self.start_position + self.get_size()
+    }
+
     /// Returns the position of the new record.
     pub(crate) fn push_record(
         &mut self,
@@ -44,7 +49,7 @@ impl AppendBuffer {
         if self.open_chunk.len() + HEADER_SIZE + data.len() > CHUNK_SIZE {
             self.seal_chunk();
         }
-        let position = self.start_position + self.get_size();
+        let position = self.get_end_position();
         let distance = position - previous_position.unwrap_or(position);
         let chunk = &mut self.open_chunk;
         chunk.reserve_exact(CHUNK_SIZE - chunk.len());

@@ -1,4 +1,4 @@
-//! Checksummed blocks, of which log files and run files consist.
+//! Checksummed blocks, of which log files, run files and the parts of the manifest consist.
 
 use std::fmt;
 use std::ops::{Deref, DerefMut, Range};
@@ -17,6 +17,8 @@ pub(crate) const PAYLOAD_SIZE: usize = BLOCK_SIZE - 4;
 pub(crate) enum FileId {
     Log(u64),
     Run(u64),
+    /// A part of the manifest. It has no extents, and shares its numbers with runs.
+    Manifest(u64),
 }
 
 impl FileId {
@@ -24,6 +26,7 @@ impl FileId {
         let id = match name.split_once('.')? {
             (number, "log") => Self::Log(number.parse().ok()?),
             (number, "run") => Self::Run(number.parse().ok()?),
+            (number, "manifest") => Self::Manifest(number.parse().ok()?),
             _ => return None,
         };
         (id.to_string() == name).then_some(id)
@@ -35,12 +38,13 @@ impl fmt::Display for FileId {
         match self {
             Self::Log(number) => write!(formatter, "{number:012}.log"),
             Self::Run(number) => write!(formatter, "{number:012}.run"),
+            Self::Manifest(number) => write!(formatter, "{number:012}.manifest"),
         }
     }
 }
 
 /// A file, and the random salt of the boot that wrote it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileKey {
     pub(crate) id: FileId,
     pub(crate) salt: u64,
@@ -52,7 +56,7 @@ impl FileKey {
     fn compute_checksum(self, block_index: usize, payload: &[u8]) -> [u8; 4] {
         let file_code = match self.id {
             FileId::Log(number) => number << 1,
-            FileId::Run(number) => number << 1 | 1,
+            FileId::Run(number) | FileId::Manifest(number) => number << 1 | 1,
         };
         let address = u128::from(file_code) << 64 | block_index as u128;
         let mask = xxhash_rust::xxh3::xxh3_64_with_seed(&address.to_le_bytes(), self.salt);

@@ -8,12 +8,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
+use walbroker_core::FormatLevel;
 
 use crate::StoreError;
-use crate::index::{LogCursor, Selector};
-use crate::manifest::{Boot, MANIFEST_NAME, append_manifest, encode_envelope};
+use crate::block::FileId;
+use crate::changes::CapturedTimeline;
+use crate::index::{Index, LogCursor, Selector};
+use crate::manifest::{Boot, MANIFEST_NAME, encode_manifest};
+use crate::manifest_entry::{Entry, merge_sequences, to_pieces};
+use crate::manifest_parts::write_part;
 use crate::policy::{Activity, is_release_due};
 use crate::run_writer::{RunTarget, write_run};
 use crate::shared::Shared;
@@ -32,6 +38,10 @@ pub(crate) struct Compactor {
     /// Whether this process has stored the flag of [`crate::erasure`].
     pub(crate) has_erasure_flag: bool,
     pub(crate) boot: Boot,
+    /// The sequence of entries that follows the manifest's parts.
+    recent_entries: Bytes,
+    /// The parts that only the manifest on the disk still lists.
+    pub(crate) merged_parts: Vec<FileId>,
     /// Whether checkpoints may leave the disk to commits. True once background threads run them.
     pub(crate) is_paced: bool,
     checkpoint_time: Instant,
@@ -40,11 +50,13 @@ pub(crate) struct Compactor {
 }
 
 impl Compactor {
-    pub(crate) fn new(shared: Arc<Shared>, boot: Boot) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, boot: Boot, recent_entries: Bytes) -> Self {
         Self {
             shared,
             has_erasure_flag: false,
             boot,
+            recent_entries,
+            merged_parts: Vec::new(),
             is_paced: false,
             checkpoint_time: Instant::now(),
             last_fingerprints: None,
@@ -67,8 +79,9 @@ impl Compactor {
         self.shared
             .log_files
             .limit_spare_files(limits.spare_bytes)?;
-        let is_due =
-            backlog_percent >= 100 || is_release_due(&self.shared.clone_files(), &limits, activity);
+        let is_due = backlog_percent >= 100
+            || is_release_due(&self.shared.clone_files(), &limits, activity)
+            || (!self.merged_parts.is_empty() && activity != Activity::Busy);
         if is_due {
             self.write_checkpoint()?;
         }
@@ -80,45 +93,51 @@ impl Compactor {
         Ok(is_due)
     }
 
-    /// Copies the append buffer to a run, replaces the manifest, and removes the files that the new
-    /// manifest does not need.
+    /// Copies the append buffer to a run, adds the changed timelines to the manifest, and removes the
+    /// files that it then does not need.
     pub(crate) fn write_checkpoint(&mut self) -> Result<(), StoreError> {
-        let mut snapshot = self.shared.take_snapshot();
-        self.save_erasure_flag()?;
-        let is_selected = |location| matches!(location, Location::Buffer(_));
-        let mut selector = Selector::new(is_selected, u64::MAX);
-        _ = (snapshot.sort_timelines().into_iter())
-            .try_for_each(|(id, timeline)| selector.select_extents(id, timeline));
-        let selections = selector.selections;
-        let target = RunTarget {
-            copier: Copier::Checkpoint,
-            run: self.shared.allocate_number(),
-            tier: 0,
-            is_paced: self.is_paced && self.checkpoint_time.elapsed() >= MIN_PACED_INTERVAL,
-        };
-        let relocation = write_run(&self.shared, &selections, &snapshot.buffer, target)?;
-        snapshot.apply_relocation(&relocation);
-        self.shared.apply_relocation(&relocation);
+        let (mut snapshot, mut timelines) = self.shared.take_snapshot();
+        let result = self
+            .save_erasure_flag()
+            .and_then(|()| self.copy_buffer(&mut snapshot, &mut timelines))
+            .and_then(|()| self.add_entries(&timelines));
+        if result.is_err() {
+            self.shared
+                .state
+                .lock()
+                .index
+                .changes
+                .restore_changes(timelines);
+            return result;
+        }
+        drop(timelines);
+        let level = self.shared.state.lock().format_level;
+        if level > FormatLevel::POSITIONAL
+            && self.recent_entries.len() > self.shared.limits.recent_entry_bytes
+        {
+            self.store_recent_entries()?;
+        }
+
         let mut state = self.shared.state.lock();
-        state.index.buffer.remove_prefix(&snapshot.buffer);
-        self.shared.update_checkpoint_backlog(&state);
+        snapshot.manifest_parts = state.index.manifest_parts.clone();
         state.pins.retain(|_, pin| Arc::strong_count(pin) > 1);
         let pinned_files: FxHashSet<_> = state.pins.keys().copied().collect();
         drop(state);
         // No later batch can reference a sealed file, so these are obsolete in the live index too.
         let cursor = snapshot.cursor;
-        let obsolete_files: Vec<_> = (snapshot.files)
+        let obsolete_files: Vec<_> = snapshot
+            .files
             .extract_if(|id, file| {
                 file.extent_count == 0 && cursor.is_sealed(*id) && !pinned_files.contains(id)
             })
             .map(|(id, _)| id)
             .collect();
-        let manifest = encode_envelope(self.shared.identity, |content| {
-            append_manifest(content, self.boot, &snapshot)
-        });
-        drop((snapshot, selections));
+        let identity = self.shared.identity;
+        let manifest =
+            encode_manifest(level, identity, self.boot, &snapshot, &self.recent_entries)?;
+        drop(snapshot);
 
-        // The names of new run files must be durable before a manifest that references them is.
+        // The names of new files must be durable before a manifest that references them is.
         self.shared.directory.sync_entries()?;
         self.shared
             .directory
@@ -132,10 +151,77 @@ impl Compactor {
         drop(state);
         self.shared.update_merge_backlog();
         self.checkpoint_time = Instant::now();
-        for id in obsolete_files {
-            self.shared.state.lock().index.files.remove(&id);
+        for id in obsolete_files
+            .into_iter()
+            .chain(self.merged_parts.drain(..))
+        {
+            self.shared.state.lock().index.remove_file(id);
             self.shared.log_files.recycle_file(id)?;
         }
+        Ok(())
+    }
+
+    /// Moves the buffered extents of `timelines` to a new run, there and in the live index.
+    fn copy_buffer(
+        &self,
+        snapshot: &mut Index,
+        timelines: &mut [CapturedTimeline],
+    ) -> Result<(), StoreError> {
+        let mut selector =
+            Selector::new(|location: Location| location.to_file().is_none(), u64::MAX);
+        for (_, suffix) in timelines.iter().flat_map(|timeline| &timeline.content) {
+            _ = selector.select_extents(suffix);
+        }
+        let target = RunTarget {
+            copier: Copier::Checkpoint,
+            run: self.shared.allocate_number(),
+            tier: 0,
+            is_paced: self.is_paced && self.checkpoint_time.elapsed() >= MIN_PACED_INTERVAL,
+        };
+        let buffer = std::mem::take(&mut snapshot.buffer);
+        let relocation = write_run(&self.shared, &selector.selections, &buffer, target)?;
+        self.shared.apply_relocation(&relocation);
+        let mut state = self.shared.state.lock();
+        state.index.buffer.remove_prefix(&buffer);
+        self.shared.update_checkpoint_backlog(&state);
+        drop(state);
+
+        snapshot.files.extend(relocation.files);
+        for (id, copy) in relocation.extents {
+            let index = timelines.partition_point(|timeline| timeline.id < id);
+            if let Some((_, suffix)) = &mut timelines[index].content {
+                suffix.relocate_extent(copy, &mut snapshot.files);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_entries(&mut self, timelines: &[CapturedTimeline]) -> Result<(), StoreError> {
+        let mut new_entries = Vec::new();
+        for timeline in timelines {
+            Entry::from_captured(timeline).append_to_sequence(&mut new_entries);
+        }
+        let has_parts = !self.shared.state.lock().index.manifest_parts.is_empty();
+        let mut merged = Vec::with_capacity(self.recent_entries.len() + new_entries.len());
+        let sequences = [self.recent_entries.clone(), new_entries.into()].map(to_pieces);
+        merge_sequences(sequences, |entry, _| {
+            if has_parts || entry.update.is_some() {
+                entry.append_to_sequence(&mut merged);
+            }
+            Ok(())
+        })?;
+        self.recent_entries = merged.into();
+        Ok(())
+    }
+
+    /// Moves the recent entries to a new part. The next manifest makes that durable.
+    pub(crate) fn store_recent_entries(&mut self) -> Result<(), StoreError> {
+        let part = write_part(&self.shared, false, |writer| {
+            writer.write_payload(&self.recent_entries)?;
+            Ok(self.recent_entries.len())
+        })?;
+        self.shared.state.lock().index.manifest_parts.push(part);
+        self.recent_entries = Bytes::new();
         Ok(())
     }
 }

@@ -11,7 +11,7 @@ use crate::timeline::Copier;
 /// From the start of this range a checkpoint is urgent, and from its end a batch waits for it.
 pub(crate) const BACKLOG_PERCENT_RANGE: Range<u64> = 140..200;
 /// From half the start of this range merging is urgent, and from its end batches are delayed. An
-/// extent uses 32 bytes of memory, and twice that during a checkpoint.
+/// extent uses 28 bytes of memory.
 const OVERDUE_EXTENT_RANGE: Range<u64> = 250_000..500_000;
 /// Bounds the index if the caller ignores the debt: far more than merging an append takes.
 const DELAY_PER_OPERATION: Duration = Duration::from_micros(5);

@@ -23,7 +23,7 @@ const DAMAGE_FLAG_NAME: &str = "damaged";
 pub(crate) struct Directory {
     pub(crate) file_system: Arc<dyn FileSystem>,
     pub(crate) path: PathBuf,
-    /// The total size of all log files and run files.
+    /// The total size of all files of blocks.
     pub(crate) file_bytes: AtomicU64,
     /// The highest `file_bytes` after any write.
     pub(crate) peak_file_bytes: AtomicU64,

@@ -102,12 +102,25 @@ impl Merger {
             (pass.remaining_files, pass.due_time) = (None, Some(now + PASS_INTERVAL));
             return self.compactor.lock().finish_erasure();
         };
+        if let FileId::Manifest(_) = id {
+            return self.replace_parts();
+        }
         let is_sealed = shared.state.lock().index.cursor.is_sealed(id);
         shared.needs_padding.store(!is_sealed, Relaxed);
         match is_sealed {
             true => self.reclaim_files(&[id].into_iter().collect(), self.is_paced),
             false => Ok(()),
         }
+    }
+
+    /// Replaces all parts of the manifest by one that has no entry of a deleted timeline.
+    fn replace_parts(&self) -> Result<(), StoreError> {
+        let mut compactor = self.compactor.lock();
+        compactor.write_checkpoint()?;
+        compactor.store_recent_entries()?;
+        drop(compactor);
+        self.merge_parts(0)?;
+        self.compactor.lock().write_checkpoint()
     }
 }
 

@@ -39,6 +39,9 @@ pub enum StoreError {
     },
     #[error("{path} has format version {version}, which this release cannot read")]
     UnsupportedVersion { path: PathBuf, version: u32 },
+    /// A software defect, which must not discard the data as corruption would.
+    #[error("the manifest has valid checksums, but is malformed")]
+    MalformedManifest,
     #[error("runtime_directory {path} must be outside data_directory")]
     RuntimeDirectoryInsideData { path: PathBuf },
     #[error("the store is unverified: begin_generation must precede write_batch")]

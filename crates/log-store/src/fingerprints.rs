@@ -9,6 +9,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use walbroker_core::FormatLevel;
 
 use crate::block::FileId;
 use crate::compactor::Compactor;
@@ -58,7 +59,11 @@ impl Compactor {
                 log_fingerprint,
             };
             let append_record = |content| append_value(content, &record);
-            Ok(encode_envelope(self.shared.identity, append_record))
+            Ok(encode_envelope(
+                FormatLevel::POSITIONAL,
+                self.shared.identity,
+                append_record,
+            ))
         })?;
         self.last_fingerprints = Some((cursor, Instant::now()));
         Ok(())
@@ -76,7 +81,9 @@ impl Directory {
     pub(crate) fn find_copied_file(&self, boot: Boot) -> Result<Option<String>, StoreError> {
         let record = match read_envelope(&*self.file_system, &self.path.join(RECORD_NAME)) {
             Err(StoreError::Corrupt(_)) => None,
-            result => result?.and_then(|(_, body)| postcard::from_bytes::<Record>(&body).ok()),
+            result => {
+                result?.and_then(|envelope| postcard::from_bytes::<Record>(&envelope.body).ok())
+            }
         };
         // Version 0.5.0 wrote no record, and a boot can be interrupted before its own.
         let is_manifest_copied = match &record {

@@ -4,15 +4,17 @@ use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::storage::{StoredState, StoredTimeline, WriteOperation};
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::StoreError;
 use crate::append_buffer::{AppendBuffer, MAX_RECORD_SIZE};
 use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE};
+use crate::changes::Changes;
 use crate::frame::{FrameHeader, get_appended_data, iter_appended_data};
-use crate::timeline::{Copier, Extent, FileState, FileTable, Location, Timeline};
+use crate::manifest_parts::Part;
+use crate::timeline::{Copier, Extent, Extents, FileState, FileTable, Location, Timeline};
+use crate::timeline_table::TimelineTable;
 
 /// From this length, a timeline's appends in one batch are *large*, and may be read from the log
 /// instead of a buffer.
@@ -84,7 +86,7 @@ impl LogCursor {
 /// The extents of one timeline that the compactor copies.
 pub(crate) struct Selection {
     pub(crate) timeline: TimelineId,
-    pub(crate) extents: Vec<Extent>,
+    pub(crate) extents: Extents,
 }
 
 /// Collects the first `remaining_bytes` of the selected locations.
@@ -104,12 +106,10 @@ impl<Predicate: Fn(Location) -> bool> Selector<Predicate> {
     }
 
     /// Ignores the timeline's tail. Breaks once the limit is reached.
-    pub(crate) fn select_extents(
-        &mut self,
-        id: TimelineId,
-        timeline: &Timeline,
-    ) -> ControlFlow<()> {
-        let extents: Vec<_> = (timeline.extents.iter())
+    pub(crate) fn select_extents(&mut self, timeline: &Timeline) -> ControlFlow<()> {
+        let extents: Extents = timeline
+            .extents
+            .iter()
             .filter(|extent| (self.is_selected)(extent.location))
             .map_while(|extent| {
                 let extent =
@@ -120,32 +120,13 @@ impl<Predicate: Fn(Location) -> bool> Selector<Predicate> {
             .collect();
         if !extents.is_empty() {
             self.selections.push(Selection {
-                timeline: id,
+                timeline: timeline.id,
                 extents,
             });
         }
         match self.remaining_bytes {
             0 => ControlFlow::Break(()),
             _ => ControlFlow::Continue(()),
-        }
-    }
-}
-
-/// The timelines of the snapshot in progress. Each is captured before its next change.
-#[derive(Debug, Default)]
-pub(crate) struct Capture {
-    snapshot_number: u32,
-    timelines: Vec<(TimelineId, Timeline)>,
-}
-
-impl Capture {
-    fn add_timeline(&mut self, id: TimelineId, timeline: &mut Timeline) {
-        if timeline.snapshot_number != self.snapshot_number {
-            timeline.snapshot_number = self.snapshot_number;
-            // Later appends must not extend an extent in the snapshot's part of the buffer.
-            timeline.seal_tail();
-            timeline.begin_relocation(Copier::Checkpoint);
-            self.timelines.push((id, timeline.clone()));
         }
     }
 }
@@ -162,12 +143,17 @@ pub(crate) struct Relocation {
 pub(crate) struct Index {
     pub(crate) cursor: LogCursor,
     pub(crate) node_metadata: Option<Bytes>,
-    pub(crate) timelines: FxHashMap<TimelineId, Timeline>,
+    pub(crate) timelines: TimelineTable,
     pub(crate) files: FileTable,
     /// The total length of all timelines.
     pub(crate) live_bytes: u64,
     pub(crate) buffer: AppendBuffer,
-    pub(crate) capture: Capture,
+    pub(crate) changes: Changes,
+    /// The parts that the next manifest lists, oldest first.
+    pub(crate) manifest_parts: Vec<Part>,
+    /// For each [`Copier`], the timelines whose end has fallen since it began, and their lowest end.
+    /// Only below that is its copy current.
+    pub(crate) truncations: [FxHashMap<TimelineId, Lsn>; 2],
     /// How many bytes of large appends may be buffered. Negative while they dominate the log.
     pub(crate) buffer_allowance: i64,
     /// Whether a timeline was deleted since the last pass of [`crate::erasure`] began.
@@ -188,11 +174,8 @@ impl Index {
             let Some(id) = group[0].get_timeline_id() else {
                 continue;
             };
-            let range = self.timelines.get(&id).map(|timeline| {
-                // For `apply_batch`.
-                prefetch_object(timeline);
-                timeline.start_lsn..timeline.end_lsn
-            });
+            let timeline = self.timelines.find_timeline(id);
+            let range = timeline.map(|timeline| timeline.start_lsn..timeline.end_lsn);
             group
                 .iter()
                 .try_fold(range, |range, operation| operation.apply_to_range(range))
@@ -228,9 +211,6 @@ impl Index {
         self.buffer_allowance = (self.buffer_allowance + frame_allowance as i64)
             .clamp(-max_allowance, max_allowance.max(self.buffer_allowance));
         self.cursor.skip_frame(header);
-        if self.timelines.capacity() > 4 * self.timelines.len() + 64 {
-            self.timelines.shrink_to_fit();
-        }
     }
 
     /// Allows as many more bytes to be buffered as were written to fill new log files. Buffering lets
@@ -249,25 +229,34 @@ impl Index {
         let Some(id) = group[0].get_timeline_id() else {
             return;
         };
-        let files = &mut self.files;
-        let timeline = self.timelines.entry(id).or_insert_with(|| Timeline {
-            snapshot_number: self.capture.snapshot_number,
-            ..Timeline::default()
+        let slot = self.timelines.find_slot(id).unwrap_or_else(|| {
+            self.record_change(id, Lsn(0)).metadata = Some(Box::default());
+            self.timelines.insert_timeline(Timeline::new(id, Lsn(0), 0))
         });
-        self.capture.add_timeline(id, timeline);
-        self.live_bytes -= timeline.end_lsn - timeline.start_lsn;
+        let timeline = self.timelines.get_timeline_mut(slot);
+        let end_lsn = timeline.end_lsn;
+        self.live_bytes -= end_lsn - timeline.start_lsn;
+        match *group[0] {
+            WriteOperation::Append { .. } if self.changes.has_append(timeline) => {}
+            WriteOperation::Reset { .. } | WriteOperation::Delete { .. } => {
+                self.record_truncation(id, Lsn(0)..end_lsn)
+            }
+            WriteOperation::Truncate { lsn, .. } => self.record_truncation(id, lsn..end_lsn),
+            WriteOperation::SetMetadata { ref metadata, .. } => {
+                self.record_change(id, end_lsn).metadata = Some(metadata[..].into())
+            }
+            _ => _ = self.record_change(id, end_lsn),
+        }
+
+        let (timeline, files) = (self.timelines.get_timeline_mut(slot), &mut self.files);
         let length = log_range.end - log_range.start;
         let is_large = length >= MIN_IN_PLACE_LENGTH;
         self.buffer_allowance -= if is_large { length as i64 } else { 0 };
+        let is_in_place = is_large && self.buffer_allowance < 0;
         match *group[0] {
-            WriteOperation::Append { .. } if is_large && self.buffer_allowance < 0 => {
-                for (file, range) in self.cursor.split_range(log_range) {
-                    timeline.append_extent(
-                        Location::File(file),
-                        range.start as u32,
-                        range.len() as u32,
-                        files,
-                    );
+            WriteOperation::Append { .. } if is_in_place => {
+                for (file, range) in self.cursor.split_range(log_range.clone()) {
+                    timeline.append_extent(file, range.start as u32, range.len() as u32, files);
                 }
             }
             WriteOperation::Append { .. } => {
@@ -280,18 +269,30 @@ impl Index {
             WriteOperation::Reset { lsn, .. } => timeline.reset_range(lsn, files),
             WriteOperation::Truncate { lsn, .. } => timeline.truncate_suffix(lsn, files),
             WriteOperation::Trim { lsn, .. } => timeline.trim_prefix(lsn, files),
-            WriteOperation::SetMetadata { ref metadata, .. } => {
-                metadata[..].clone_into(&mut timeline.metadata)
-            }
             WriteOperation::Delete { .. } => {
                 timeline.reset_range(Lsn(0), files);
-                self.timelines.remove(&id);
                 self.has_deletion = true;
-                return;
+                return self.timelines.remove_timeline(slot);
             }
-            WriteOperation::SetNodeMetadata { .. } => {}
+            WriteOperation::SetMetadata { .. } | WriteOperation::SetNodeMetadata { .. } => {}
         }
         self.live_bytes += timeline.end_lsn - timeline.start_lsn;
+        if is_in_place {
+            for (file, _) in self.cursor.split_range(log_range) {
+                self.timelines.record_extent(slot, file);
+            }
+        }
+    }
+
+    /// Precedes the removal of `range`, which reaches the timeline's end.
+    fn record_truncation(&mut self, id: TimelineId, range: Range<Lsn>) {
+        self.record_change(id, range.start);
+        if !range.is_empty() {
+            for truncations in &mut self.truncations {
+                let lsn = truncations.entry(id).or_insert(range.start);
+                *lsn = range.start.min(*lsn);
+            }
+        }
     }
 
     pub(crate) fn get_file_key(&self, id: FileId) -> FileKey {
@@ -299,10 +300,6 @@ impl Index {
             id,
             salt: self.files[&id].salt,
         }
-    }
-
-    pub(crate) fn list_timelines(&self) -> Vec<TimelineId> {
-        self.timelines.keys().copied().collect()
     }
 
     /// Returns what [`crate::policy`] needs: a copy without timelines, metadata and the buffer.
@@ -315,65 +312,60 @@ impl Index {
         }
     }
 
-    /// Returns a copy without timelines. Once [`Self::capture_timeline`] was called for each
-    /// timeline that exists now, [`Self::finish_snapshot`] returns them in their present state.
-    pub(crate) fn begin_snapshot(&mut self) -> Self {
-        self.buffer.seal_chunk();
-        self.capture.snapshot_number = self.capture.snapshot_number.wrapping_add(1);
-        self.capture.timelines.reserve_exact(self.timelines.len());
-        Self {
-            node_metadata: self.node_metadata.clone(),
-            buffer: self.buffer.clone(),
-            ..self.clone_files()
-        }
+    pub(crate) fn remove_file(&mut self, id: FileId) {
+        self.files.remove(&id);
+        self.timelines.remove_file(id);
     }
 
-    pub(crate) fn capture_timeline(&mut self, id: TimelineId) {
-        if let Some(timeline) = self.timelines.get_mut(&id) {
-            self.capture.add_timeline(id, timeline);
-        }
+    /// Starts to track which bytes change before the next [`Self::relocate_extent`] of `copier`.
+    pub(crate) fn begin_relocation(&mut self, copier: Copier) {
+        self.truncations[copier as usize] = FxHashMap::default();
     }
 
-    pub(crate) fn finish_snapshot(&mut self) -> Vec<(TimelineId, Timeline)> {
-        std::mem::take(&mut self.capture.timelines)
+    /// Restarts that tracking for one timeline, whose extents `copier` is about to select.
+    pub(crate) fn begin_selection(&mut self, copier: Copier, id: TimelineId) {
+        self.truncations[copier as usize].remove(&id);
     }
 
-    pub(crate) fn apply_relocation(&mut self, relocation: &Relocation) {
-        self.files.extend(relocation.files.iter().copied());
-        for &(id, extent) in &relocation.extents {
-            self.relocate_extent(relocation.copier, id, extent);
-        }
-    }
-
+    /// Points the index at the part of `copy` that is still current.
     pub(crate) fn relocate_extent(&mut self, copier: Copier, id: TimelineId, copy: Extent) {
-        if let Some(timeline) = self.timelines.get_mut(&id) {
-            timeline.relocate_extent(copier, copy, &mut self.files);
+        let Some(slot) = self.timelines.find_slot(id) else {
+            return;
+        };
+        let timeline = self.timelines.get_timeline_mut(slot);
+        let truncation = self.truncations[copier as usize].get(&id);
+        let end_lsn = truncation.map_or(timeline.end_lsn, |&lsn| lsn.min(timeline.end_lsn));
+        let Some(copy) = copy.intersect_range(timeline.start_lsn..end_lsn) else {
+            return;
+        };
+        // A checkpoint records its own copies in the manifest.
+        if let Copier::Merge = copier {
+            self.record_change(id, copy.lsn);
+        }
+        let timeline = self.timelines.get_timeline_mut(slot);
+        timeline.relocate_extent(copy, &mut self.files);
+        if let Some(file) = copy.location.to_file() {
+            self.timelines.record_extent(slot, file);
         }
     }
 
-    pub(crate) fn to_stored_state(&self) -> StoredState {
-        let timelines = self
-            .sort_timelines()
-            .into_iter()
-            .map(|(id, timeline)| StoredTimeline {
-                timeline: id,
-                start_lsn: timeline.start_lsn,
-                end_lsn: timeline.end_lsn,
-                metadata: timeline.metadata.clone().into(),
-            });
+    /// `metadata` has, for each slot, that of the manifest from which the index was loaded.
+    pub(crate) fn build_stored_state(&self, mut metadata: Vec<Bytes>) -> StoredState {
+        let timelines = self.timelines.iter_timelines();
+        let mut timelines = Vec::from_iter(timelines.map(|(slot, timeline)| StoredTimeline {
+            timeline: timeline.id,
+            start_lsn: timeline.start_lsn,
+            end_lsn: timeline.end_lsn,
+            metadata: match self.changes.find_metadata(timeline.id) {
+                Some(metadata) => Bytes::copy_from_slice(metadata),
+                None => std::mem::take(&mut metadata[slot as usize]),
+            },
+        }));
+        // Only the timelines that the log has created are out of order, which this sort exploits.
+        timelines.sort_by_key(|stored| stored.timeline);
         StoredState {
             node_metadata: self.node_metadata.clone(),
-            timelines: timelines.collect(),
+            timelines,
         }
-    }
-
-    pub(crate) fn sort_timelines(&self) -> Vec<(TimelineId, &Timeline)> {
-        let mut timelines: Vec<_> = self
-            .timelines
-            .iter()
-            .map(|(id, timeline)| (*id, timeline))
-            .collect();
-        timelines.sort_unstable_by_key(|(id, _)| *id);
-        timelines
     }
 }

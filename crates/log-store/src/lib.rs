@@ -3,7 +3,7 @@
 //!
 //! A batch costs one synchronous write to the shared *log*. Large appends are then read from the
 //! log in place. Small ones are also buffered in memory until a *checkpoint* writes them to a
-//! *run*, sorted by timeline and LSN, and records the index in the *manifest*. One background thread
+//! *run*, sorted by timeline and LSN, and adds the changed timelines to the *manifest*. One background thread
 //! takes checkpoints, and another reclaims space and merges runs in tiers.
 //! `docs/storage-formats.md` describes the files.
 //!
@@ -36,6 +36,7 @@
 mod append_buffer;
 mod batch;
 mod block;
+mod changes;
 mod compactor;
 mod debt;
 mod directory;
@@ -48,6 +49,8 @@ mod index;
 mod log_files;
 mod log_writer;
 mod manifest;
+mod manifest_entry;
+mod manifest_parts;
 mod marker;
 mod merger;
 mod policy;
@@ -62,6 +65,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod timeline_table;
 mod traversal;
 
 pub use error::{Corruption, ReadError, StoreError, is_space_error};

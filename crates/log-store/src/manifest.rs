@@ -1,4 +1,7 @@
 //! The identity file, and the manifest, which is the index as of the last checkpoint.
+//!
+//! The manifest's own file has the recent [entries](crate::manifest_entry), and lists the
+//! [parts](crate::manifest_parts) that have the others. At format level 1 it has no parts.
 
 use std::path::Path;
 use std::{fmt, io};
@@ -6,18 +9,19 @@ use std::{fmt, io};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::Incarnation;
-use walbroker_core::{ClusterId, Lsn, NodeId, TimelineId};
+use walbroker_core::{ClusterId, FormatLevel, Lsn, NodeId, TimelineId};
 
 use crate::block::{BLOCK_SIZE, FileId};
+use crate::directory::Directory;
 use crate::index::{Index, LogCursor};
+use crate::manifest_entry::{Entry, StoredExtent, Update, merge_sequences, to_pieces};
+use crate::manifest_parts::Part;
 use crate::timeline::{FileState, Location, Timeline};
 use crate::{FileSystem, OsFileSystem, StoreError};
 
 pub(crate) const IDENTITY_NAME: &str = "identity";
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 const MAGIC: &[u8; 8] = b"WALBSTOR";
-/// Covers every file of the data directory.
-const FORMAT_VERSION: u32 = 1;
 
 /// The owner of a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +40,7 @@ impl fmt::Display for Identity {
 pub fn read_identity(data_directory: &Path) -> Result<Option<Identity>, StoreError> {
     for name in [IDENTITY_NAME, MANIFEST_NAME] {
         match read_envelope(&OsFileSystem, &data_directory.join(name)) {
-            Ok(Some((identity, _))) => return Ok(Some(identity)),
+            Ok(Some(envelope)) => return Ok(Some(envelope.identity)),
             Ok(None) | Err(StoreError::Corrupt(_)) => {}
             Err(error) => return Err(error),
         }
@@ -48,22 +52,31 @@ pub(crate) fn append_value(content: Vec<u8>, value: &impl Serialize) -> Vec<u8> 
     postcard::to_extend(value, content).expect("manifest values are serializable")
 }
 
-/// Surrounds the bytes that `append_body` adds with a version, `identity` and a checksum.
+/// The content of a file that is replaced as a whole.
+pub(crate) struct Envelope {
+    /// That of the manifest covers the whole directory.
+    pub(crate) level: FormatLevel,
+    pub(crate) identity: Identity,
+    pub(crate) body: Bytes,
+}
+
+/// Surrounds the bytes that `append_body` adds with `level`, `identity` and a checksum.
 pub(crate) fn encode_envelope(
+    level: FormatLevel,
     identity: Identity,
     append_body: impl FnOnce(Vec<u8>) -> Vec<u8>,
 ) -> Vec<u8> {
-    let prefix = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
+    let prefix = [&MAGIC[..], &level.0.to_le_bytes()].concat();
     let mut content = append_body(append_value(prefix, &identity));
     content.extend(crc_fast::crc32_iscsi(&content).to_le_bytes());
     content
 }
 
-/// Returns the identity and the body of a file, or `None` if it does not exist.
+/// Returns `None` if the file does not exist.
 pub(crate) fn read_envelope(
     file_system: &dyn FileSystem,
     path: &Path,
-) -> Result<Option<(Identity, Bytes)>, StoreError> {
+) -> Result<Option<Envelope>, StoreError> {
     let content = match file_system.read_file(path) {
         Ok(content) => Bytes::from(content),
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -75,7 +88,8 @@ pub(crate) fn read_envelope(
         .and_then(|(covered, _)| covered.strip_prefix(MAGIC)?.split_first_chunk())
         .ok_or_else(|| StoreError::from_corruption(path, "checksum mismatch"))?;
     let version = u32::from_le_bytes(*version);
-    if version != FORMAT_VERSION {
+    let level = FormatLevel(version);
+    if !level.is_supported() {
         return Err(StoreError::UnsupportedVersion {
             path: path.into(),
             version,
@@ -83,7 +97,12 @@ pub(crate) fn read_envelope(
     }
     let (identity, body) = postcard::take_from_bytes(remainder)
         .map_err(|error| StoreError::from_corruption(path, error))?;
-    Ok(Some((identity, content.slice_ref(body))))
+    let body = content.slice_ref(body);
+    Ok(Some(Envelope {
+        level,
+        identity,
+        body,
+    }))
 }
 
 /// One period in which a process writes to the store.
@@ -102,68 +121,151 @@ struct ManifestHeader {
     files: Vec<(FileId, FileState)>,
 }
 
+/// A whole timeline at format level 1.
 #[derive(Serialize, Deserialize)]
-struct TimelineEntry<'a> {
+struct PositionalEntry<'a> {
     id: TimelineId,
     start_lsn: Lsn,
     metadata: &'a [u8],
-    /// The file, payload offset and length of each extent.
-    extents: Vec<(FileId, u32, u32)>,
+    extents: Vec<StoredExtent>,
 }
 
-/// Appends the body of a manifest to `content`. Every extent of `index` is in a file.
-pub(crate) fn append_manifest(content: Vec<u8>, boot: Boot, index: &Index) -> Vec<u8> {
+/// Returns the manifest's own file. `index` needs no timelines. At level 1, it has no parts.
+pub(crate) fn encode_manifest(
+    level: FormatLevel,
+    identity: Identity,
+    boot: Boot,
+    index: &Index,
+    recent_entries: &Bytes,
+) -> Result<Vec<u8>, StoreError> {
     let header = ManifestHeader {
         boot,
         cursor: index.cursor,
         node_metadata: index.node_metadata.clone(),
         files: index.files.iter().map(|(id, file)| (*id, *file)).collect(),
     };
-    let mut content = append_value(content, &header);
-    for (id, timeline) in index.sort_timelines() {
-        let extents = timeline.extents.iter().map(|extent| match extent.location {
-            Location::File(file) => (file, extent.offset, extent.length),
-            location => unreachable!("checkpoint left an extent of timeline {id} in {location:?}"),
-        });
-        let entry = TimelineEntry {
-            id,
-            start_lsn: timeline.start_lsn,
-            metadata: &timeline.metadata,
-            extents: extents.collect(),
-        };
-        content = append_value(content, &entry);
+    let mut body = append_value(Vec::new(), &header);
+    if level > FormatLevel::POSITIONAL {
+        body = append_value(body, &index.manifest_parts);
+        body.extend_from_slice(recent_entries);
+    } else {
+        merge_sequences([to_pieces(recent_entries.clone())], |entry, _| {
+            let entry = to_positional(entry).ok_or(StoreError::MalformedManifest)?;
+            body = append_value(std::mem::take(&mut body), &entry);
+            Ok(())
+        })?;
     }
-    content
+    Ok(encode_envelope(level, identity, |prefix| {
+        [prefix, body].concat()
+    }))
 }
 
-/// Returns `None` if `body` is malformed.
-pub(crate) fn decode_manifest(body: &[u8]) -> Option<(Boot, Index)> {
-    let (header, mut body) = postcard::take_from_bytes::<ManifestHeader>(body).ok()?;
-    let mut index = Index {
-        cursor: header.cursor,
-        node_metadata: header.node_metadata,
-        files: header.files.into_iter().collect(),
-        ..Index::default()
-    };
+/// Returns `None` unless `entry` describes a whole timeline.
+fn to_positional(entry: Entry) -> Option<PositionalEntry> {
+    let update = entry.update.filter(|update| update.unchanged_length == 0)?;
+    Some(PositionalEntry {
+        id: entry.id,
+        start_lsn: update.start_lsn,
+        metadata: update.metadata?,
+        extents: update.extents,
+    })
+}
+
+/// Returns the sequence of entries for the timelines of a level 1 manifest.
+fn convert_positional(mut body: &[u8]) -> Option<Bytes> {
+    let mut sequence = Vec::with_capacity(body.len());
     while !body.is_empty() {
-        let entry: TimelineEntry;
+        let entry: PositionalEntry;
         (entry, body) = postcard::take_from_bytes(body).ok()?;
-        let mut timeline = Timeline {
+        let update = Some(Update {
             start_lsn: entry.start_lsn,
-            end_lsn: entry.start_lsn,
-            metadata: entry.metadata.to_vec(),
-            extents: Vec::with_capacity(entry.extents.len()),
-            ..Timeline::default()
+            unchanged_length: 0,
+            metadata: Some(entry.metadata),
+            extents: entry.extents,
+        });
+        let id = entry.id;
+        Entry { id, update }.append_to_sequence(&mut sequence);
+    }
+    Some(sequence.into())
+}
+
+/// A manifest as a start has loaded it.
+#[derive(Default)]
+pub(crate) struct Manifest {
+    pub(crate) level: FormatLevel,
+    pub(crate) boot: Boot,
+    pub(crate) index: Index,
+    /// The metadata of the timeline in each slot of `index`.
+    pub(crate) metadata: Vec<Bytes>,
+    pub(crate) recent_entries: Bytes,
+}
+
+impl Manifest {
+    /// Reads the parts that `envelope` lists, and builds the index from all entries.
+    pub(crate) fn load(directory: &Directory, envelope: &Envelope) -> Result<Self, StoreError> {
+        let mut manifest = Self::decode(envelope).ok_or(StoreError::MalformedManifest)?;
+        let parts = manifest.index.manifest_parts.clone();
+        let sequences = parts.iter().map(|part| part.read_pieces(directory));
+        let recent_entries = to_pieces(manifest.recent_entries.clone());
+        merge_sequences(sequences.chain([recent_entries]), |entry, encoded| {
+            let is_added =
+                entry.update.is_none() || manifest.add_timeline(entry, encoded).is_some();
+            is_added.then_some(()).ok_or(StoreError::MalformedManifest)
+        })?;
+        let Index {
+            files, timelines, ..
+        } = &mut manifest.index;
+        files.keys().for_each(|&id| timelines.finish_file(id));
+        Ok(manifest)
+    }
+
+    fn decode(envelope: &Envelope) -> Option<Self> {
+        let (header, body) = postcard::take_from_bytes::<ManifestHeader>(&envelope.body).ok()?;
+        let (manifest_parts, recent_entries) = if envelope.level > FormatLevel::POSITIONAL {
+            let (parts, entries) = postcard::take_from_bytes::<Vec<Part>>(body).ok()?;
+            (parts, envelope.body.slice_ref(entries))
+        } else {
+            (Vec::new(), convert_positional(body)?)
         };
+        let is_addressable = |&(id, _): &(FileId, _)| Location::from_file(id).to_file() == Some(id);
+        let is_valid =
+            header.cursor.file_size >= BLOCK_SIZE as u64 && header.files.iter().all(is_addressable);
+        is_valid.then(|| Self {
+            level: envelope.level,
+            boot: header.boot,
+            index: Index {
+                cursor: header.cursor,
+                node_metadata: header.node_metadata,
+                files: header.files.into_iter().collect(),
+                manifest_parts,
+                ..Index::default()
+            },
+            metadata: Vec::new(),
+            recent_entries,
+        })
+    }
+
+    /// `entry` borrows from one of `encoded`. Returns `None` if it is malformed.
+    fn add_timeline(&mut self, entry: Entry, encoded: &[Bytes]) -> Option<()> {
+        let (entry, index) = (to_positional(entry)?, &mut self.index);
+        let timeline = Timeline::new(entry.id, entry.start_lsn, entry.extents.len());
+        let slot = index.timelines.insert_timeline(timeline);
         for (file, offset, length) in entry.extents {
             if length == 0 || u64::from(offset.checked_add(length)?) > index.files.get(&file)?.size
             {
                 return None;
             }
-            timeline.append_extent(Location::File(file), offset, length, &mut index.files);
+            let timeline = index.timelines.get_timeline_mut(slot);
+            timeline.append_extent(file, offset, length, &mut index.files);
+            index.timelines.record_extent(slot, file);
+            index.live_bytes += u64::from(length);
         }
-        index.live_bytes += timeline.end_lsn - timeline.start_lsn;
-        index.timelines.insert(entry.id, timeline);
+        let address = entry.metadata.as_ptr();
+        let source = encoded
+            .iter()
+            .find(|bytes| bytes.as_ptr_range().contains(&address));
+        let metadata = source.map(|bytes| bytes.slice_ref(entry.metadata));
+        self.metadata.push(metadata.unwrap_or_default());
+        Some(())
     }
-    (index.cursor.file_size >= BLOCK_SIZE as u64).then_some((header.boot, index))
 }

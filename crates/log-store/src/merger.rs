@@ -1,6 +1,7 @@
 //! Reclaims space, merges runs and scrubs. All of that reads files, so it has a thread of its own,
 //! for which no checkpoint, and thus no batch, waits.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -8,6 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
+use walbroker_core::TimelineId;
 
 use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
 use crate::compactor::{Compactor, MIN_PACED_INTERVAL, repeat_step};
@@ -26,8 +28,16 @@ pub(crate) struct Merger {
     pub(crate) is_paced: bool,
     pub(crate) erasure: ErasurePass,
     reclamation_time: Instant,
-    /// The merges in progress and their output runs. A lower tier preempts a higher one.
-    merges: Vec<(MergePlan, u64)>,
+    /// The merges in progress. A lower tier preempts a higher one.
+    merges: Vec<Merge>,
+}
+
+struct Merge {
+    plan: MergePlan,
+    output_run: u64,
+    timelines: Vec<TimelineId>,
+    /// The inputs have no more bytes of this many `timelines`.
+    finished_count: usize,
 }
 
 impl Merger {
@@ -46,8 +56,8 @@ impl Merger {
         }
     }
 
-    /// Reclaims up to two files, and writes one file of a merge, which the next checkpoint adds to
-    /// the durable index. Returns false if neither is due.
+    /// Reclaims up to two files, merges parts of the manifest, and writes one file of a merge, which
+    /// the next checkpoint adds to the durable index. Returns false if nothing is due.
     pub(crate) fn run_step(&mut self, is_idle: bool) -> Result<bool, StoreError> {
         let result = self.execute_due_work(is_idle);
         self.shared.update_merge_backlog();
@@ -66,7 +76,8 @@ impl Merger {
             tier: 0,
             is_paced,
         };
-        let result = self.copy_extents(files, u64::MAX, target);
+        let timelines = self.shared.list_file_timelines(files);
+        let result = self.copy_extents(files, &timelines, u64::MAX, target);
         // On a full disk, a checkpoint still frees the files that have no live byte.
         if matches!(result, Ok(_) | Err(StoreError::DiskFull { .. })) {
             self.compactor.lock().write_checkpoint()?;
@@ -88,8 +99,10 @@ impl Merger {
 
     fn execute_due_work(&mut self, is_idle: bool) -> Result<bool, StoreError> {
         let shared = &*self.shared;
-        let state = shared.state.lock();
+        let mut state = shared.state.lock();
         state.check_failure()?;
+        // No copy is in progress, so this only frees memory.
+        state.index.begin_relocation(Copier::Merge);
         if state.is_awaiting_repair() {
             return Ok(false);
         }
@@ -100,7 +113,7 @@ impl Merger {
             self.reclaim_files(files, is_paced)?;
         }
         self.advance_erasure(Instant::now())?;
-        Ok(self.advance_merge()? || files.is_some())
+        Ok(self.merge_due_parts()? | self.advance_merge()? | files.is_some())
     }
 
     fn advance_merge(&mut self) -> Result<bool, StoreError> {
@@ -109,48 +122,59 @@ impl Merger {
         let tier_limit = self
             .merges
             .last()
-            .map_or(u8::MAX, |(plan, _)| plan.output_tier - 1);
+            .map_or(u8::MAX, |merge| merge.plan.output_tier - 1);
         if let Some(plan) = plan_merge(&index, &shared.get_current_limits(), tier_limit) {
-            self.merges.push((plan, shared.allocate_number()));
+            self.merges.push(Merge {
+                timelines: shared.list_file_timelines(&plan.inputs),
+                plan,
+                output_run: shared.allocate_number(),
+                finished_count: 0,
+            });
         }
-        let Some(&(ref plan, run)) = self.merges.last() else {
+        let Some(merge) = self.merges.last() else {
             return Ok(false);
         };
         let max_bytes = shared.limits.file_size / BLOCK_SIZE as u64 * PAYLOAD_SIZE as u64;
         let target = RunTarget {
             copier: Copier::Merge,
-            run,
-            tier: plan.output_tier,
+            run: merge.output_run,
+            tier: merge.plan.output_tier,
             is_paced: self.is_paced,
         };
-        if !self.copy_extents(&plan.inputs, max_bytes, target)? {
-            self.merges.pop();
-        }
+        let timelines = &merge.timelines[merge.finished_count..];
+        let finished_count = self.copy_extents(&merge.plan.inputs, timelines, max_bytes, target)?;
+        self.merges.pop_if(|merge| {
+            merge.finished_count += finished_count;
+            merge.finished_count == merge.timelines.len()
+        });
         Ok(true)
     }
 
-    /// Copies the first `max_bytes` of the live bytes of `files`. Returns false if there are none.
+    /// Copies the first `max_bytes` of the bytes that `timelines` have in `files`. Returns how many
+    /// timelines that has finished.
     fn copy_extents(
         &self,
         files: &FxHashSet<FileId>,
+        timelines: &[TimelineId],
         max_bytes: u64,
         target: RunTarget,
-    ) -> Result<bool, StoreError> {
+    ) -> Result<usize, StoreError> {
         let shared = &*self.shared;
-        let pins = shared.state.lock().pin_files(files.iter().copied());
-        if pins.is_empty() {
-            return Ok(false);
-        }
+        let _pins = shared.state.lock().pin_files(files.iter().copied());
         let is_selected =
             |location: Location| location.to_file().is_some_and(|id| files.contains(&id));
-        let mut selector = Selector::new(is_selected, max_bytes);
-        shared.visit_timelines(|id, timeline| {
-            timeline.begin_relocation(Copier::Merge);
-            selector.select_extents(id, timeline)
+        let (mut selector, mut finished_count) = (Selector::new(is_selected, max_bytes), 0);
+        shared.visit_in_steps(timelines, |index, &id| {
+            index.begin_selection(Copier::Merge, id);
+            if let Some(timeline) = index.timelines.find_timeline(id) {
+                selector.select_extents(timeline)?;
+            }
+            finished_count += 1;
+            ControlFlow::Continue(())
         });
         let relocation = write_run(shared, &selector.selections, &Default::default(), target)?;
         shared.apply_relocation(&relocation);
-        Ok(true)
+        Ok(finished_count)
     }
 }
 

@@ -42,6 +42,10 @@ pub(crate) struct Limits {
     /// A tier is merged once it has both this many runs and `merge_extent_count` extents.
     pub(crate) merge_run_count: usize,
     pub(crate) merge_extent_count: u64,
+    /// Beyond this size, the entries in the manifest's own file move to a part.
+    pub(crate) recent_entry_bytes: usize,
+    /// The number of the manifest's parts that triggers their merge. It is at least 2.
+    pub(crate) max_part_count: usize,
 }
 
 impl Limits {
@@ -60,6 +64,8 @@ impl Limits {
             merge_bytes: (budget / 24).min(1024 * MIB),
             merge_run_count: 16,
             merge_extent_count: 32_768,
+            recent_entry_bytes: (budget / 1024).min(MIB / 4) as usize,
+            max_part_count: 16,
         }
     }
 

@@ -12,7 +12,6 @@ use crate::append_buffer::AppendBuffer;
 use crate::block::{BLOCK_SIZE, get_block_range};
 use crate::directory::{ReadRequest, ReadWindow};
 use crate::shared::{FilePin, Shared};
-use crate::timeline::Location;
 use crate::{OpenMode, ReadError, StoreError};
 
 /// Shorter extents of sealed files are read through the page cache, and longer ones directly.
@@ -101,7 +100,10 @@ impl LogReader {
         }
         let mut state = self.shared.state.lock();
         let index = &state.index;
-        let timeline = index.timelines.get(&timeline).ok_or(ReadError::Absent)?;
+        let timeline = index
+            .timelines
+            .find_timeline(timeline)
+            .ok_or(ReadError::Absent)?;
         if range.start < timeline.start_lsn {
             return Err(ReadError::Trimmed {
                 start_lsn: timeline.start_lsn,
@@ -110,28 +112,27 @@ impl LogReader {
         if range.start > range.end || range.end > timeline.end_lsn {
             return Err(ReadError::Absent);
         }
-        let parts = timeline
-            .iter_extents(range)
-            .map(|extent| match extent.location {
-                Location::Buffer(position) => {
-                    Part::Memory(position, extent.lsn..extent.get_end_lsn())
-                }
-                Location::File(id) => {
-                    // The page cache is not coherent with concurrent direct writes.
-                    let is_buffered =
-                        extent.length < MIN_DIRECT_LENGTH && index.cursor.is_sealed(id);
-                    Part::File(ReadRequest {
-                        key: index.get_file_key(id),
-                        range: extent.get_offsets(),
-                        mode: if is_buffered {
-                            OpenMode::ReadBuffered
-                        } else {
-                            OpenMode::ReadDirect
-                        },
-                        readahead_block_count: 0,
-                    })
-                }
-            });
+        let parts =
+            timeline
+                .iter_extents(range)
+                .map(|extent| match extent.location.resolve_file() {
+                    Err(position) => Part::Memory(position, extent.lsn..extent.get_end_lsn()),
+                    Ok(id) => {
+                        // The page cache is not coherent with concurrent direct writes.
+                        let is_buffered =
+                            extent.length < MIN_DIRECT_LENGTH && index.cursor.is_sealed(id);
+                        Part::File(ReadRequest {
+                            key: index.get_file_key(id),
+                            range: extent.get_offsets(),
+                            mode: if is_buffered {
+                                OpenMode::ReadBuffered
+                            } else {
+                                OpenMode::ReadDirect
+                            },
+                            readahead_block_count: 0,
+                        })
+                    }
+                });
         let parts: Vec<_> = parts.collect();
         let needs_buffer = parts.iter().any(|part| matches!(part, Part::Memory(..)));
         let buffer = needs_buffer.then(|| index.buffer.clone());

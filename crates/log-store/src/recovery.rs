@@ -10,9 +10,8 @@ use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE, get_block_range};
 use crate::directory::{Directory, ReadRequest, ReadWindow};
 use crate::frame::{FrameHeader, decode_operations};
 use crate::index::{Index, LogCursor};
-use crate::manifest::{Boot, IDENTITY_NAME, MANIFEST_NAME, decode_manifest, read_envelope};
+use crate::manifest::{Boot, Envelope, IDENTITY_NAME, MANIFEST_NAME, Manifest, read_envelope};
 use crate::marker::Marker;
-use crate::timeline::Location;
 use crate::{Corruption, Identity, OpenMode, StoreError};
 
 const READAHEAD_BLOCK_COUNT: usize = 512;
@@ -94,31 +93,27 @@ pub(crate) fn recover_index(
     directory: &Directory,
     identity: Identity,
     marker: &Marker,
-) -> Result<(Boot, Index, Verification), StoreError> {
+) -> Result<(Manifest, Verification), StoreError> {
     let mut reason = None;
-    read_body(directory, IDENTITY_NAME, identity, &mut reason)?;
-    let manifest = read_body(directory, MANIFEST_NAME, identity, &mut reason)?;
-    let Some(manifest) = manifest else {
+    extract_corruption(
+        read_own_envelope(directory, IDENTITY_NAME, identity),
+        &mut reason,
+    )?;
+    let manifest = read_own_envelope(directory, MANIFEST_NAME, identity).and_then(|envelope| {
+        envelope
+            .map(|envelope| Manifest::load(directory, &envelope))
+            .transpose()
+    });
+    let Some(mut manifest) = extract_corruption(manifest, &mut reason)? else {
         let reason = reason.unwrap_or(UnverifiedReason::EmptyDirectory);
-        return Ok((
-            Boot::default(),
-            Index::default(),
-            Verification::Unverified(reason),
-        ));
+        return Ok((Manifest::default(), Verification::Unverified(reason)));
     };
-    // The checksum is valid, so this is a software defect, which must not discard the data.
-    let (boot, mut index) = decode_manifest(&manifest).ok_or_else(|| {
-        StoreError::from_fatal(
-            "decode",
-            &directory.path.join(MANIFEST_NAME),
-            std::io::ErrorKind::InvalidData.into(),
-        )
-    })?;
+    let (boot, index) = (manifest.boot, &mut manifest.index);
 
     let disk = boot.incarnation.generation;
     let has_damage_flag = directory.has_damage_flag()?;
     let marker_sequence = match (
-        reason.or_else(|| find_truncated_file(directory, &index)),
+        reason.or_else(|| find_truncated_file(directory, index)),
         marker.get_position(),
     ) {
         (Some(reason), _) => Err(reason),
@@ -138,18 +133,18 @@ pub(crate) fn recover_index(
         window: ReadWindow::default(),
     };
     let reason = match marker_sequence {
-        Ok(marker) if scanner.replay_to_marker(&mut index, boot, marker)? => {
-            return Ok((boot, index, Verification::Verified));
+        Ok(marker) if scanner.replay_to_marker(index, boot, marker)? => {
+            return Ok((manifest, Verification::Verified));
         }
         Ok(marker) => {
-            scanner.replay_frames(&mut index, u64::MAX)?;
+            scanner.replay_frames(index, u64::MAX)?;
             UnverifiedReason::SequenceMismatch {
                 disk: index.cursor.sequence,
                 marker,
             }
         }
         Err(reason) => {
-            scanner.replay_frames(&mut index, u64::MAX)?;
+            scanner.replay_frames(index, u64::MAX)?;
             match reason {
                 UnverifiedReason::MissingMarker => scanner.classify_log_end(index.cursor)?,
                 reason => reason,
@@ -162,29 +157,38 @@ pub(crate) fn recover_index(
         reason,
         UnverifiedReason::MissingMarker | UnverifiedReason::IncompleteFrame { .. }
     ) {
-        scanner.truncate_corrupt_timelines(&mut index)?;
+        scanner.truncate_corrupt_timelines(index)?;
     }
-    Ok((boot, index, Verification::Unverified(reason)))
+    Ok((manifest, Verification::Unverified(reason)))
 }
 
-/// Returns the body of the file `name` if it is intact, and sets `reason` if it is corrupt.
-fn read_body(
+/// Returns `None` if the file `name` does not exist.
+fn read_own_envelope(
     directory: &Directory,
     name: &str,
     expected: Identity,
-    reason: &mut Option<UnverifiedReason>,
-) -> Result<Option<Bytes>, StoreError> {
-    match read_envelope(&*directory.file_system, &directory.path.join(name)) {
-        Ok(Some((found, _))) if found != expected => Err(StoreError::WrongIdentity {
+) -> Result<Option<Envelope>, StoreError> {
+    match read_envelope(&*directory.file_system, &directory.path.join(name))? {
+        Some(envelope) if envelope.identity != expected => Err(StoreError::WrongIdentity {
             path: directory.path.clone(),
-            found,
+            found: envelope.identity,
             expected,
         }),
+        envelope => Ok(envelope),
+    }
+}
+
+/// Treats a corrupt file as absent, and sets `reason`.
+fn extract_corruption<T>(
+    result: Result<Option<T>, StoreError>,
+    reason: &mut Option<UnverifiedReason>,
+) -> Result<Option<T>, StoreError> {
+    match result {
         Err(StoreError::Corrupt(corruption)) => {
             *reason = Some(UnverifiedReason::Corrupt(corruption));
             Ok(None)
         }
-        result => Ok(result?.map(|(_, body)| body)),
+        result => result,
     }
 }
 
@@ -193,10 +197,10 @@ fn count_referenced_blocks(index: &Index) -> FxHashMap<FileId, usize> {
     let mut block_counts = FxHashMap::default();
     for extent in index
         .timelines
-        .values()
-        .flat_map(|timeline| &timeline.extents)
+        .iter_timelines()
+        .flat_map(|(_, timeline)| &timeline.extents)
     {
-        if let Location::File(id) = extent.location {
+        if let Some(id) = extent.location.to_file() {
             let block_count = block_counts.entry(id).or_default();
             *block_count = get_block_range(&extent.get_offsets()).end.max(*block_count);
         }
@@ -422,11 +426,10 @@ impl Scanner<'_> {
             }
         }
         let mut truncations = Vec::new();
-        for (&timeline, state) in &index.timelines {
+        for (_, state) in index.timelines.iter_timelines() {
+            let timeline = state.id;
             truncations.extend(state.extents.iter().find_map(|extent| {
-                let Location::File(id) = extent.location else {
-                    return None;
-                };
+                let id = extent.location.to_file()?;
                 let blocks = get_block_range(&extent.get_offsets());
                 let (_, block_index) = invalid_blocks.range((id, blocks.start)..(id, blocks.end)).next()?;
                 let lsn = extent.lsn + ((block_index * PAYLOAD_SIZE) as u64).saturating_sub(extent.offset.into());

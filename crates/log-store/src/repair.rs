@@ -1,6 +1,6 @@
 //! Replaces the live bytes of corrupt blocks with copies that the caller obtains elsewhere.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -13,7 +13,7 @@ use crate::block::{FileId, FileKey, PAYLOAD_SIZE, get_block_range};
 use crate::directory::{ReadRequest, ReadWindow};
 use crate::merger::Merger;
 use crate::shared::Shared;
-use crate::timeline::{Copier, Location};
+use crate::timeline::Copier;
 use crate::{Corruption, OpenMode, StoreError};
 
 /// Bytes of a timeline that cannot be read.
@@ -77,20 +77,8 @@ impl LogRepairer {
             .map(|(id, _)| *id)
             .collect();
         let _pins = state.pin_files(files.iter().copied());
-        let mut extents = Vec::new();
-        for (&timeline, log) in &state.index.timelines {
-            extents.extend(
-                log.extents
-                    .iter()
-                    .filter_map(|extent| match extent.location {
-                        Location::File(id) if files.contains(&id) => {
-                            Some((timeline, *extent, state.index.get_file_key(id)))
-                        }
-                        _ => None,
-                    }),
-            );
-        }
         drop(state);
+        let extents = self.shared.list_file_extents(&files);
 
         let (mut window, mut payload) = (ReadWindow::default(), Vec::new());
         let mut is_readable = |key, range| {
@@ -119,7 +107,8 @@ impl LogRepairer {
                     continue;
                 }
                 let part_offsets = start..end;
-                let [start, end] = [start, end].map(|it| extent.lsn + (it - offsets.start) as u64);
+                let [start, end] =
+                    [start, end].map(|offset| extent.lsn + (offset - offsets.start) as u64);
                 match ranges.last_mut() {
                     Some(last) if (last.timeline, last.range.end) == (timeline, start) => {
                         last.range.end = end
@@ -197,10 +186,11 @@ impl LogRepairer {
         assert!(lengths.eq(damage.ranges.iter().map(get_length)));
         let mut merger = self.lock_merger()?;
         // The relocation skips the bytes that a batch replaces after the check.
-        self.shared.visit_timelines(|_, timeline| {
-            timeline.begin_relocation(Copier::Merge);
-            ControlFlow::Continue(())
-        });
+        self.shared
+            .state
+            .lock()
+            .index
+            .begin_relocation(Copier::Merge);
         if !damage.checked_indexes.is_empty() && !self.verify_contents(&damage, &contents)? {
             return Ok(false);
         }

@@ -157,7 +157,7 @@ impl<'a> Output<'a> {
                 let length = (range.end - range.start).min(payload_size - offset);
                 let extent = Extent {
                     lsn: range.start,
-                    location: Location::File(id),
+                    location: Location::from_file(id),
                     offset: offset as u32,
                     length: length as u32,
                 };
@@ -181,9 +181,9 @@ struct Input<'a> {
 
 impl Input<'_> {
     fn copy_extent(&mut self, extent: &Extent, output: &mut Output) -> Result<(), StoreError> {
-        let id = match extent.location {
-            Location::File(id) => id,
-            Location::Buffer(position) => {
+        let id = match extent.location.resolve_file() {
+            Ok(id) => id,
+            Err(position) => {
                 self.data.clear();
                 self.buffer
                     .read_range(position, extent.lsn..extent.get_end_lsn(), &mut self.data);
@@ -243,10 +243,8 @@ pub(crate) fn write_run(
                 .iter()
                 .take(PREFETCH_TIMELINE_COUNT);
             let extents = next.flat_map(|selection| &selection.extents);
-            let chains = extents.filter_map(|extent| match extent.location {
-                Location::Buffer(position) => Some((position, extent.lsn)),
-                Location::File(_) => None,
-            });
+            let chains = extents
+                .filter_map(|extent| Some((extent.location.resolve_file().err()?, extent.lsn)));
             buffer.prefetch_records(chains.collect());
         }
         for extents in selection

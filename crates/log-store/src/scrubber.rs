@@ -1,15 +1,15 @@
 //! Verifies stored blocks in the background. A quiet timeline's bytes may not be read for days,
 //! and damage to them must be found while the other replicas are intact.
 
-use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
+use rustc_hash::FxHashSet;
 
 use crate::block::FileId;
 use crate::directory::{ReadRequest, ReadWindow};
+use crate::run_writer::yield_disk;
 use crate::shared::Shared;
-use crate::timeline::Location;
 use crate::{OpenMode, StoreError};
 
 /// The time for one pass over all files, unless an interval limit applies.
@@ -51,35 +51,43 @@ impl Scrubber {
         if now < self.due_time {
             return Ok(());
         }
-        let index = shared.clone_files();
+        let (files, parts) = {
+            let index = &shared.state.lock().index;
+            (index.files.clone(), index.manifest_parts.clone())
+        };
+        let part_ids = parts.iter().map(|part| part.key.id);
+        let files: FxHashSet<_> = files.into_keys().chain(part_ids).collect();
         self.urgent_file_count = self.urgent_file_count.saturating_sub(1);
         let interval = match self.urgent_file_count {
-            0 => PASS_DURATION / index.files.len().max(1) as u32,
+            0 => PASS_DURATION / files.len().max(1) as u32,
             _ => MIN_FILE_INTERVAL,
         };
         self.due_time = now + interval.clamp(MIN_FILE_INTERVAL, MAX_FILE_INTERVAL);
-        self.remaining_files
-            .retain(|id| index.files.contains_key(id));
+        self.remaining_files.retain(|id| files.contains(id));
         if self.remaining_files.is_empty() {
-            self.remaining_files.extend(index.files.keys());
+            self.remaining_files.extend(files);
             self.remaining_files.shuffle(&mut rand::rng());
         }
         let Some(id) = self.remaining_files.pop() else {
             return Ok(());
         };
+        // Only this thread makes a part obsolete.
+        if let Some(part) = parts.iter().find(|part| part.key.id == id) {
+            let mut start_time = Instant::now();
+            return part.read_pieces(&shared.directory).try_for_each(|piece| {
+                yield_disk(start_time);
+                start_time = Instant::now();
+                piece.map(drop)
+            });
+        }
         let _pins = shared.state.lock().pin_files([id]);
-        let mut requests = Vec::new();
-        shared.visit_timelines(|_, timeline| {
-            let extents =
-                (timeline.extents.iter()).filter(|extent| extent.location == Location::File(id));
-            requests.extend(extents.map(|extent| ReadRequest {
-                key: index.get_file_key(id),
-                range: extent.get_offsets(),
-                mode: OpenMode::ReadDirect,
-                readahead_block_count: READAHEAD_BLOCK_COUNT,
-            }));
-            ControlFlow::Continue(())
-        });
+        let extents = shared.list_file_extents(&FxHashSet::from_iter([id]));
+        let mut requests = Vec::from_iter(extents.iter().map(|&(_, extent, key)| ReadRequest {
+            key,
+            range: extent.get_offsets(),
+            mode: OpenMode::ReadDirect,
+            readahead_block_count: READAHEAD_BLOCK_COUNT,
+        }));
         requests.sort_unstable_by_key(|request| request.range.start);
         let (mut window, mut payload) = (ReadWindow::default(), Vec::new());
         requests.iter().try_for_each(|request| {

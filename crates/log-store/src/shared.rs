@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
+use walbroker_core::FormatLevel;
 
 use crate::block::FileId;
 use crate::directory::Directory;
@@ -25,7 +26,7 @@ pub(crate) struct Shared {
     pub(crate) log_files: LogFiles,
     /// Keeps a relocation from overlapping a snapshot or [`Self::clone_files`]. Locked before `state`.
     pub(crate) snapshot_lock: Mutex<()>,
-    /// Numbers both run files and runs.
+    /// Numbers run files, runs and the manifest's parts.
     next_number: AtomicU64,
     pub(crate) backlog_percent: AtomicU64,
     pub(crate) overdue_extent_count: AtomicU64,
@@ -46,6 +47,8 @@ pub(crate) type FilePin = Arc<()>;
 
 pub(crate) struct State {
     pub(crate) index: Index,
+    /// That of the next manifest. It never falls.
+    pub(crate) format_level: FormatLevel,
     /// The log position from which a restart would replay.
     pub(crate) checkpoint_position: u64,
     /// `None` once the store is closed.
@@ -63,16 +66,18 @@ impl Shared {
         limits: Limits,
         directory: Directory,
         index: Index,
+        format_level: FormatLevel,
         marker: Marker,
     ) -> Self {
         let files = directory
             .list_files()
             .into_iter()
             .chain(index.files.keys().copied());
-        let next_number = match files.max() {
-            Some(FileId::Run(number)) => number + 1,
-            _ => 0,
-        };
+        let numbers = files.filter_map(|id| match id {
+            FileId::Run(number) | FileId::Manifest(number) => Some(number + 1),
+            FileId::Log(_) => None,
+        });
+        let next_number = numbers.max().unwrap_or(0);
         let directory = Arc::new(directory);
         Self {
             identity,
@@ -83,6 +88,7 @@ impl Shared {
             state: Mutex::new(State {
                 checkpoint_position: index.cursor.position,
                 index,
+                format_level,
                 marker: Some(marker),
                 damaged_files: None,
                 pins: FxHashMap::default(),
@@ -134,7 +140,10 @@ impl Shared {
         if let (StoreError::Corrupt(_), Some(marker)) = (error, &mut state.marker) {
             marker.record_damage();
         }
-        if matches!(error, StoreError::Corrupt(_) | StoreError::Io { .. }) {
+        if matches!(
+            error,
+            StoreError::Corrupt(_) | StoreError::MalformedManifest | StoreError::Io { .. }
+        ) {
             state.failure.get_or_insert_with(|| error.clone());
         }
     }
@@ -156,11 +165,12 @@ impl State {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
-    /// Returns whether `error` is the corruption of a file, which a repairer will now handle.
+    /// Returns whether `error` is the corruption of log bytes, which a repairer will now handle.
     pub(crate) fn defer_corruption(&mut self, error: &StoreError) -> bool {
         if let (StoreError::Corrupt(corruption), Some(files)) = (error, &mut self.damaged_files)
             && let Some(name) = corruption.path.file_name()
-            && let Some(id) = FileId::parse_name(&name.to_string_lossy())
+            && let Some(id @ (FileId::Log(_) | FileId::Run(_))) =
+                FileId::parse_name(&name.to_string_lossy())
         {
             files.insert(id, corruption.clone());
             return true;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use walbroker_core::progress::Incarnation;
 use walbroker_core::storage::DiskVerification;
 use walbroker_core::storage::WriteOperation;
-use walbroker_core::{ClusterId, Generation, NodeId};
+use walbroker_core::{ClusterId, FormatLevel, Generation, NodeId};
 
 use crate::batch::group_by_timeline;
 use crate::block::FileId;
@@ -20,7 +20,7 @@ use crate::directory::Directory;
 use crate::frame::{MAX_BATCH_BYTES, encode_prefix};
 use crate::index::LogCursor;
 use crate::log_writer::LogWriter;
-use crate::manifest::{Boot, IDENTITY_NAME, encode_envelope};
+use crate::manifest::{Boot, IDENTITY_NAME, Manifest, encode_envelope};
 use crate::marker::Marker;
 use crate::merger::{Merger, run_merges};
 use crate::policy::{Activity, Limits};
@@ -107,7 +107,14 @@ impl LogStore {
         let identity = Identity { cluster, node };
         let directory = Directory::open(file_system, path)?;
         let mut marker = Marker::open(&runtime_directory, identity)?;
-        let (boot, mut index, verification) = recover_index(&directory, identity, &marker)?;
+        let (manifest, verification) = recover_index(&directory, identity, &marker)?;
+        let Manifest {
+            level,
+            boot,
+            mut index,
+            metadata,
+            recent_entries,
+        } = manifest;
         index.has_deletion |= directory.has_erasure_flag()?;
         match verification {
             Verification::Verified => {}
@@ -116,10 +123,16 @@ impl LogStore {
             ) => marker.clear_generation(),
             Verification::Unverified(_) => marker.record_damage(),
         }
-        let state = index.to_stored_state();
-        let shared = Arc::new(Shared::new(identity, limits, directory, index, marker));
+        let state = index.build_stored_state(metadata);
+        let shared = Arc::new(Shared::new(
+            identity, limits, directory, index, level, marker,
+        ));
         shared.refresh_available_bytes()?;
-        let compactor = Arc::new(Mutex::new(Compactor::new(shared.clone(), boot)));
+        let compactor = Arc::new(Mutex::new(Compactor::new(
+            shared.clone(),
+            boot,
+            recent_entries,
+        )));
         let merger = Merger::new(shared.clone(), compactor.clone(), has_background_thread);
         let mut store = Self {
             compactor,
@@ -185,7 +198,9 @@ impl LogStore {
             });
         }
         self.shared.state.lock().check_failure()?;
-        let identity = encode_envelope(self.shared.identity, |content| content);
+        let identity = encode_envelope(FormatLevel::POSITIONAL, self.shared.identity, |content| {
+            content
+        });
         let result = (self.shared.directory.replace_file(IDENTITY_NAME, &identity))
             .and_then(|()| match self.incarnation.boot_count {
                 0 => self.shared.directory.begin_erasure_tracking(),
@@ -214,6 +229,13 @@ impl LogStore {
     /// each new generation.
     pub fn get_incarnation(&self) -> Incarnation {
         self.incarnation
+    }
+
+    /// Lets later checkpoints write the formats of `level`, which earlier releases refuse. At level 1,
+    /// all metadata stays in memory, and each checkpoint writes it.
+    pub fn raise_format_level(&mut self, level: FormatLevel) {
+        let mut state = self.shared.state.lock();
+        state.format_level = state.format_level.max(level);
     }
 
     /// Applies `operations` in order and atomically. Returns once they are synced, the marker has
@@ -361,6 +383,7 @@ impl LogStore {
             let files = directory.list_files().into_iter();
             files
                 .filter(|id| !index.files.contains_key(id))
+                .filter(|&id| index.manifest_parts.iter().all(|part| part.key.id != id))
                 .partition(|&id| index.cursor.is_sealed(id))
         };
         for id in obsolete_files {

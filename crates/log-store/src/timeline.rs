@@ -1,10 +1,12 @@
 //! The map from one timeline's LSNs to files and the append buffer.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use walbroker_core::Lsn;
+use smallvec::SmallVec;
+use walbroker_core::{Lsn, TimelineId};
 
 use crate::append_buffer::AppendBuffer;
 use crate::block::FileId;
@@ -26,19 +28,42 @@ pub(crate) struct FileState {
 
 pub(crate) type FileTable = FxHashMap<FileId, FileState>;
 
+/// A log file, a run file, or the position of the last record in the append buffer, which is
+/// addressed by LSN. Two bits tell which, so that an [`Extent`] takes 24 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Location {
-    /// The position of the last record in the append buffer, which is addressed by LSN.
-    Buffer(u64),
-    File(FileId),
-}
+pub(crate) struct Location(NonZeroU64);
 
 impl Location {
-    pub(crate) fn to_file(self) -> Option<FileId> {
-        match self {
-            Self::File(id) => Some(id),
-            Self::Buffer(_) => None,
+    const BUFFER_TAG: u64 = 1;
+    const LOG_TAG: u64 = 2;
+    const RUN_TAG: u64 = 3;
+
+    fn new(tag: u64, value: u64) -> Self {
+        Self(NonZeroU64::new(value << 2 | tag).expect("no tag is zero"))
+    }
+
+    pub(crate) fn from_file(id: FileId) -> Self {
+        match id {
+            FileId::Log(number) => Self::new(Self::LOG_TAG, number),
+            FileId::Run(number) | FileId::Manifest(number) => Self::new(Self::RUN_TAG, number),
         }
+    }
+
+    fn split_bits(self) -> (u64, u64) {
+        (self.0.get() & 3, self.0.get() >> 2)
+    }
+
+    /// Returns the file, or else the position in the append buffer.
+    pub(crate) fn resolve_file(self) -> Result<FileId, u64> {
+        match self.split_bits() {
+            (Self::LOG_TAG, number) => Ok(FileId::Log(number)),
+            (Self::RUN_TAG, number) => Ok(FileId::Run(number)),
+            (_, position) => Err(position),
+        }
+    }
+
+    pub(crate) fn to_file(self) -> Option<FileId> {
+        self.resolve_file().ok()
     }
 }
 
@@ -80,9 +105,7 @@ impl Extent {
     }
 
     fn find_file<'a>(&self, files: &'a mut FileTable) -> Option<&'a mut FileState> {
-        let Location::File(id) = self.location else {
-            return None;
-        };
+        let id = self.location.to_file()?;
         Some(
             files
                 .get_mut(&id)
@@ -105,59 +128,86 @@ impl Extent {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+/// An idle timeline usually has at most one extent, and so needs no allocation.
+pub(crate) type Extents = SmallVec<[Extent; 1]>;
+
+#[derive(Debug)]
 pub(crate) struct Timeline {
+    pub(crate) id: TimelineId,
     pub(crate) start_lsn: Lsn,
     pub(crate) end_lsn: Lsn,
-    /// For each [`Copier`], the bytes below it have not changed since that selected its input, so
-    /// its copy of them is current.
-    pub(crate) stable_lsns: [Lsn; 2],
-    /// The last snapshot of the index that contains this timeline or precedes its creation.
-    pub(crate) snapshot_number: u32,
-    /// The length of the *tail*: the last extent while it grows in the append buffer. It is stored
+    /// The location of the *tail*: the last extent while it grows in the append buffer. It is stored
     /// here, so that an append does not load `extents`.
-    pub(crate) tail_length: u32,
-    pub(crate) tail_position: u64,
-    pub(crate) metadata: Vec<u8>,
+    tail: Option<Location>,
     /// Covers the range from `start_lsn` to the tail in order.
-    pub(crate) extents: Vec<Extent>,
+    pub(crate) extents: Extents,
 }
 
 impl Timeline {
+    pub(crate) fn new(id: TimelineId, lsn: Lsn, extent_capacity: usize) -> Self {
+        Self {
+            id,
+            start_lsn: lsn,
+            end_lsn: lsn,
+            tail: None,
+            extents: Extents::with_capacity(extent_capacity),
+        }
+    }
+
+    /// Returns a copy that starts at `lsn`, or at the nearest LSN that the timeline has.
+    pub(crate) fn clone_suffix(&self, lsn: Lsn) -> Self {
+        let start_lsn = lsn.clamp(self.start_lsn, self.end_lsn);
+        Self {
+            start_lsn,
+            tail: None,
+            extents: self.iter_extents(start_lsn..self.end_lsn).collect(),
+            ..*self
+        }
+    }
+
     /// Iterates over the parts of the extents and the tail that lie in `range`.
     pub(crate) fn iter_extents(&self, range: Range<Lsn>) -> impl Iterator<Item = Extent> {
-        (self.extents[self.find_overlap(&range)].iter().copied())
-            .chain([self.get_tail()])
+        let extents = self.extents[self.find_overlap(&range)].iter().copied();
+        extents
+            .chain(self.get_tail())
             .filter_map(move |extent| extent.intersect_range(range.clone()))
     }
 
-    /// The result is empty if there is no tail.
-    fn get_tail(&self) -> Extent {
-        Extent {
-            lsn: Lsn(self.end_lsn.0 - u64::from(self.tail_length)),
-            location: Location::Buffer(self.tail_position),
+    pub(crate) fn get_tail_position(&self) -> Option<u64> {
+        self.tail.map(|location| location.split_bits().1)
+    }
+
+    fn get_tail(&self) -> Option<Extent> {
+        let location = self.tail?;
+        let last_extent = self.extents.last();
+        let lsn = last_extent.map_or(self.start_lsn, Extent::get_end_lsn);
+        Some(Extent {
+            lsn,
+            location,
             offset: 0,
-            length: self.tail_length,
-        }
+            length: (self.end_lsn - lsn) as u32,
+        })
     }
 
     /// Moves the tail to `extents`.
     pub(crate) fn seal_tail(&mut self) {
-        if self.tail_length > 0 {
-            reserve_capacity(&mut self.extents, 1);
-            self.extents.push(self.get_tail());
-            self.tail_length = 0;
+        if let Some(tail) = self.get_tail() {
+            self.insert_extent(self.extents.len(), tail);
+            self.tail = None;
         }
     }
 
-    /// Starts to track which bytes change before the next [`Self::relocate_extent`].
-    pub(crate) fn begin_relocation(&mut self, copier: Copier) {
-        self.stable_lsns[copier as usize] = self.end_lsn;
+    /// Grows by a quarter, because most timelines have few extents, and many grow in step.
+    fn insert_extent(&mut self, index: usize, extent: Extent) {
+        if self.extents.len() == self.extents.capacity() {
+            self.extents.reserve_exact(1 + self.extents.len() / 4);
+        }
+        self.extents.insert(index, extent);
     }
 
     pub(crate) fn append_extent(
         &mut self,
-        location: Location,
+        file: FileId,
         offset: u32,
         length: u32,
         files: &mut FileTable,
@@ -165,27 +215,24 @@ impl Timeline {
         self.seal_tail();
         let extent = Extent {
             lsn: self.end_lsn,
-            location,
+            location: Location::from_file(file),
             offset,
             length,
         };
         extent.add_reference(files);
-        reserve_capacity(&mut self.extents, 1);
-        self.extents.push(extent);
+        self.insert_extent(self.extents.len(), extent);
         self.end_lsn = extent.get_end_lsn();
     }
 
     pub(crate) fn append_to_buffer(&mut self, data: &[u8], buffer: &mut AppendBuffer) {
-        let previous_position = (self.tail_length > 0).then_some(self.tail_position);
-        self.tail_position = buffer.push_record(previous_position, self.end_lsn, data);
-        self.tail_length += data.len() as u32;
+        let position = buffer.push_record(self.get_tail_position(), self.end_lsn, data);
+        self.tail = Some(Location::new(Location::BUFFER_TAG, position));
         self.end_lsn = self.end_lsn + data.len() as u64;
     }
 
     pub(crate) fn truncate_suffix(&mut self, lsn: Lsn, files: &mut FileTable) {
         self.replace_range(lsn..self.end_lsn, None, files);
         self.end_lsn = lsn;
-        self.stable_lsns = self.stable_lsns.map(|stable_lsn| stable_lsn.min(lsn));
     }
 
     pub(crate) fn trim_prefix(&mut self, lsn: Lsn, files: &mut FileTable) {
@@ -195,15 +242,12 @@ impl Timeline {
 
     pub(crate) fn reset_range(&mut self, lsn: Lsn, files: &mut FileTable) {
         self.trim_prefix(self.end_lsn, files);
-        (self.start_lsn, self.end_lsn, self.stable_lsns) = (lsn, lsn, [Lsn(0); 2]);
+        (self.start_lsn, self.end_lsn) = (lsn, lsn);
     }
 
-    /// Points the index at the part of `copy` that is still current.
-    pub(crate) fn relocate_extent(&mut self, copier: Copier, copy: Extent, files: &mut FileTable) {
-        if let Some(copy) = copy.intersect_range(self.start_lsn..self.stable_lsns[copier as usize])
-        {
-            self.replace_range(copy.lsn..copy.get_end_lsn(), Some(copy), files);
-        }
+    /// Points the timeline at `copy`, which has its current bytes.
+    pub(crate) fn relocate_extent(&mut self, copy: Extent, files: &mut FileTable) {
+        self.replace_range(copy.lsn..copy.get_end_lsn(), Some(copy), files);
     }
 
     fn find_overlap(&self, range: &Range<Lsn>) -> Range<usize> {
@@ -228,26 +272,22 @@ impl Timeline {
         if range.is_empty() {
             return;
         }
-        if range.end > self.get_tail().lsn {
+        if self.get_tail().is_some_and(|tail| range.end > tail.lsn) {
             self.seal_tail();
         }
         let overlap = self.find_overlap(&range);
         let prefix = self.extents[overlap.start].intersect_range(Lsn(0)..range.start);
         let suffix = self.extents[overlap.end - 1].intersect_range(range.end..Lsn(u64::MAX));
         let inserted = [prefix, replacement, suffix].into_iter().flatten();
-        for extent in self.extents.splice(overlap, inserted.clone()) {
+        for extent in self.extents.drain(overlap.clone()) {
             extent.remove_reference(files);
         }
-        inserted.for_each(|extent| extent.add_reference(files));
-        if self.extents.capacity() > 4 * self.extents.len() + 32 {
+        for (index, extent) in (overlap.start..).zip(inserted) {
+            extent.add_reference(files);
+            self.insert_extent(index, extent);
+        }
+        if self.extents.capacity() > self.extents.len() * 3 / 2 {
             self.extents.shrink_to_fit();
         }
-    }
-}
-
-/// Grows by a quarter, because doubling thousands of vectors in step would double the peak memory.
-fn reserve_capacity<T>(vector: &mut Vec<T>, additional_count: usize) {
-    if vector.capacity() - vector.len() < additional_count {
-        vector.reserve_exact(2 * additional_count + vector.len() / 4);
     }
 }

@@ -1,46 +1,78 @@
-//! Background work on all timelines. It holds the state lock for a few timelines at a time, so
+//! Background work on many timelines. It holds the state lock for a few timelines at a time, so
 //! that the wait of a commit does not grow with the size of the index.
 
 use std::ops::ControlFlow;
 
 use parking_lot::MutexGuard;
+use rustc_hash::FxHashSet;
 use walbroker_core::TimelineId;
 
+use crate::block::{FileId, FileKey};
+use crate::changes::CapturedTimeline;
 use crate::index::{Index, Relocation};
 use crate::shared::Shared;
-use crate::timeline::Timeline;
+use crate::timeline::Extent;
 
 /// The timelines or extents that are processed between two offers of the lock.
 const STEP_SIZE: usize = 32;
 
 impl Shared {
-    /// Calls `visit` for the current timelines in id order. Batches are applied between the calls.
-    pub(crate) fn visit_timelines(
-        &self,
-        mut visit: impl FnMut(TimelineId, &mut Timeline) -> ControlFlow<()>,
-    ) {
-        let mut ids = self.state.lock().index.list_timelines();
-        ids.sort_unstable();
-        self.visit_in_steps(&ids, |index, id| match index.timelines.get_mut(id) {
-            Some(timeline) => visit(*id, timeline),
-            None => ControlFlow::Continue(()),
-        });
-    }
-
-    /// Returns the index as of one batch, and begins a relocation of every timeline at that batch.
-    pub(crate) fn take_snapshot(&self) -> Index {
-        let _guard = self.snapshot_lock.lock();
-        let (mut snapshot, ids) = {
-            let index = &mut self.state.lock().index;
-            (index.begin_snapshot(), index.list_timelines())
-        };
-        self.visit_in_steps(&ids, |index, id| {
-            index.capture_timeline(*id);
+    /// Returns, in id order, at least the timelines that have an extent in one of `files`.
+    pub(crate) fn list_file_timelines(&self, files: &FxHashSet<FileId>) -> Vec<TimelineId> {
+        let mut slots = Vec::new();
+        for &file in files {
+            slots.extend_from_slice(self.state.lock().index.timelines.get_file_slots(file));
+        }
+        slots.sort_unstable();
+        slots.dedup();
+        let mut ids = Vec::with_capacity(slots.len());
+        self.visit_in_steps(&slots, |index, &slot| {
+            ids.extend(
+                index
+                    .timelines
+                    .get_timeline(slot)
+                    .map(|timeline| timeline.id),
+            );
             ControlFlow::Continue(())
         });
-        let timelines = self.state.lock().index.finish_snapshot();
-        snapshot.timelines.extend(timelines);
-        snapshot
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    /// Returns the extents in `files`, ordered by timeline and LSN.
+    pub(crate) fn list_file_extents(
+        &self,
+        files: &FxHashSet<FileId>,
+    ) -> Vec<(TimelineId, Extent, FileKey)> {
+        let mut extents = Vec::new();
+        self.visit_in_steps(&self.list_file_timelines(files), |index, &id| {
+            let timeline = index.timelines.find_timeline(id);
+            for extent in timeline.iter().flat_map(|timeline| &timeline.extents) {
+                let file = extent
+                    .location
+                    .to_file()
+                    .filter(|file| files.contains(file));
+                extents.extend(file.map(|file| (id, *extent, index.get_file_key(file))));
+            }
+            ControlFlow::Continue(())
+        });
+        extents
+    }
+
+    /// Returns the index as of one batch, without timelines, and those that have changed since the
+    /// last snapshot in id order. It begins the checkpoint's relocation at that batch.
+    pub(crate) fn take_snapshot(&self) -> (Index, Vec<CapturedTimeline>) {
+        let guard = self.snapshot_lock.lock();
+        let mut state = self.state.lock();
+        let snapshot = state.index.begin_snapshot();
+        while (0..STEP_SIZE).all(|_| state.index.capture_next_timeline()) {
+            MutexGuard::bump(&mut state);
+        }
+        let mut timelines = state.index.finish_snapshot();
+        drop((state, guard));
+        timelines.sort_unstable_by_key(|timeline| timeline.id);
+        (snapshot, timelines)
     }
 
     /// Like [`Index::clone_files`], without the unreferenced files that a pin keeps. It waits for a
@@ -49,25 +81,29 @@ impl Shared {
         let _guard = self.snapshot_lock.lock();
         let state = self.state.lock();
         let mut index = state.index.clone_files();
-        (index.files).retain(|&id, file| file.live_bytes > 0 || !state.is_pinned(id));
+        index
+            .files
+            .retain(|&id, file| file.live_bytes > 0 || !state.is_pinned(id));
         index
     }
 
     /// A copy has the same bytes as its source, so readers may see any prefix of the changes.
     pub(crate) fn apply_relocation(&self, relocation: &Relocation) {
         let _guard = self.snapshot_lock.lock();
-        self.state
-            .lock()
-            .index
-            .files
-            .extend(relocation.files.iter().copied());
+        let files = relocation.files.iter().copied();
+        self.state.lock().index.files.extend(files);
         self.visit_in_steps(&relocation.extents, |index, &(id, extent)| {
             index.relocate_extent(relocation.copier, id, extent);
             ControlFlow::Continue(())
         });
+        self.visit_in_steps(&relocation.files, |index, &(id, _)| {
+            index.timelines.finish_file(id);
+            ControlFlow::Continue(())
+        });
     }
 
-    fn visit_in_steps<T>(
+    /// Calls `visit` for each of `items` until it breaks. Batches are applied between the calls.
+    pub(crate) fn visit_in_steps<T>(
         &self,
         items: &[T],
         mut visit: impl FnMut(&mut Index, &T) -> ControlFlow<()>,
@@ -75,7 +111,8 @@ impl Shared {
         let mut state = self.state.lock();
         _ = items.chunks(STEP_SIZE).try_for_each(|step| {
             MutexGuard::bump(&mut state);
-            (step.iter()).try_for_each(|item| visit(&mut state.index, item))
+            step.iter()
+                .try_for_each(|item| visit(&mut state.index, item))
         });
     }
 }

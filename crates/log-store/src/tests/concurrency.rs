@@ -231,6 +231,9 @@ fn reads_are_correct_while_their_files_are_replaced() {
 #[test]
 fn background_thread_frees_space_after_the_last_batch() {
     let mut fixture = create_threaded_fixture();
+    // The fixture's tiny limit would give each few entries a block of their own.
+    fixture.limits.recent_entry_bytes = Limits::new(0, NodeId(1)).recent_entry_bytes;
+    fixture.restart_store().unwrap();
     fixture.append_bytes(0..20, 20_000);
     let trims = (0..20).map(|timeline| WriteOperation::Trim {
         timeline: timeline.into(),
@@ -265,25 +268,36 @@ fn snapshot_excludes_batches_between_its_steps() {
         fixture.restart_store().unwrap();
         let shared = fixture.get_store().create_reader().shared;
         for _ in 0..10 {
+            fixture.write_checkpoint();
+            let previous = fixture.model.clone();
             fixture.run_compaction_step(Activity::Idle).unwrap();
             fixture.write_random_batch().unwrap();
-            let mut state = shared.state.lock();
-            let expected = state.index.to_stored_state();
-            let mut snapshot = state.index.begin_snapshot();
-            drop(state);
-            for timeline in &expected.timelines {
-                fixture.write_random_batch().unwrap();
-                shared
-                    .state
-                    .lock()
-                    .index
-                    .capture_timeline(timeline.timeline);
-            }
+            let expected = fixture.model.clone();
+            shared.state.lock().index.begin_snapshot();
             fixture.write_random_batch().unwrap();
-            let timelines = shared.state.lock().index.finish_snapshot();
-            snapshot.timelines.extend(timelines);
-            assert_eq!(snapshot.to_stored_state(), expected, "seed {seed}");
+            while shared.state.lock().index.capture_next_timeline() {
+                fixture.write_random_batch().unwrap();
+            }
+            let captured = shared.state.lock().index.finish_snapshot();
+            let ids = expected.timelines.keys().chain(previous.timelines.keys());
+            for id in ids.chain(captured.iter().map(|timeline| &timeline.id)) {
+                let (old, new) = (previous.timelines.get(id), expected.timelines.get(id));
+                let Some(timeline) = captured.iter().find(|timeline| timeline.id == *id) else {
+                    assert!(old == new, "seed {seed}: timeline {id} is missing");
+                    continue;
+                };
+                let state = timeline.content.as_ref().map(|(start_lsn, suffix)| {
+                    let metadata = timeline.change.metadata.as_deref();
+                    let metadata = metadata.unwrap_or_else(|| &old.unwrap().metadata);
+                    (*start_lsn, suffix.end_lsn, metadata)
+                });
+                let expected = new.map(|new| (new.start_lsn, new.get_end_lsn(), &new.metadata[..]));
+                assert_eq!(state, expected, "seed {seed}");
+            }
+            shared.state.lock().index.changes.restore_changes(captured);
         }
         fixture.assert_content();
+        fixture.write_checkpoint();
+        fixture.assert_verified_restart();
     }
 }

@@ -9,7 +9,7 @@ use walbroker_core::{Generation, Lsn};
 use super::fixture::Fixture;
 use super::memory_file_system::{Fault, Snapshot};
 use super::model::Model;
-use crate::block::BLOCK_SIZE;
+use crate::block::{BLOCK_SIZE, FileId};
 use crate::policy::Activity;
 use crate::scrubber::Scrubber;
 use crate::{ReadError, StoreError, UnverifiedReason, Verification};
@@ -277,13 +277,14 @@ fn missing_file_without_live_bytes_is_harmless() {
 }
 
 #[test]
-fn scrubber_finds_exactly_the_damage_that_a_read_would_find() {
+fn scrubber_finds_exactly_the_damage_that_a_read_or_a_start_would_find() {
     let mut outcome_counts = [0, 0];
     for seed in 0..60 {
         let mut fixture = Fixture::with_steps(seed, 20);
         let mut snapshot = fixture.file_system.lock_disk().take_snapshot();
         let file_index = fixture.random.random_range(0..snapshot.len());
-        let data = snapshot.values_mut().nth(file_index).unwrap();
+        let (name, data) = snapshot.iter_mut().nth(file_index).unwrap();
+        let id = FileId::parse_name(name);
         let offset = fixture.random.random_range(0..data.len());
         data[offset] ^= 1;
         fixture.file_system.lock_disk().restore_snapshot(&snapshot);
@@ -298,7 +299,9 @@ fn scrubber_finds_exactly_the_damage_that_a_read_would_find() {
             let range = timeline.start_lsn..timeline.get_end_lsn();
             reader.read_range(*id, range).is_err()
         });
-        assert_eq!(is_damaged, is_unreadable, "seed {seed}");
+        let parts = reader.shared.state.lock().index.manifest_parts.clone();
+        let is_part = parts.iter().any(|part| Some(part.key.id) == id);
+        assert_eq!(is_damaged, is_unreadable || is_part, "seed {seed}");
         outcome_counts[usize::from(is_damaged)] += 1;
     }
     assert!(outcome_counts.iter().all(|count| *count >= 5));

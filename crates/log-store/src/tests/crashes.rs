@@ -1,8 +1,8 @@
 //! Crashes, power loss and I/O errors.
 
 use rand::RngExt;
-use walbroker_core::Generation;
 use walbroker_core::storage::WriteOperation;
+use walbroker_core::{FormatLevel, Generation};
 
 use super::fixture::Fixture;
 use super::memory_file_system::Fault;
@@ -10,18 +10,27 @@ use crate::block::BLOCK_SIZE;
 use crate::policy::Activity;
 use crate::{StoreError, Verification};
 
-/// Repeats a workload with the fault at each index, and calls `check` after the failure.
+/// Repeats a workload with the fault at each index, and calls `check` after the failure. It runs
+/// at the latest format level, at level 1, and with an upgrade halfway.
 fn inject_at_every_index(create_fault: fn(u64) -> Fault, check: impl Fn(&mut Fixture)) {
-    for seed in 0..2 {
+    for (seed, upgrade_step) in (0..2).flat_map(|seed| [0, 20, 40].map(|step| (seed, step))) {
         for index in 0.. {
-            println!("seed {seed}, fault {:?}", create_fault(index));
+            println!(
+                "seed {seed}, upgrade at {upgrade_step}, fault {:?}",
+                create_fault(index)
+            );
             let mut fixture = Fixture::new(seed);
             fixture.file_system.lock_disk().fault = create_fault(index);
-            if fixture
-                .restart_store()
-                .and_then(|()| fixture.run_steps(40))
-                .is_ok()
-            {
+            fixture.format_level = FormatLevel::POSITIONAL;
+            let result = fixture.restart_store().and_then(|()| {
+                (0..40).try_for_each(|step| {
+                    if step == upgrade_step {
+                        fixture.raise_format_level(FormatLevel::LATEST);
+                    }
+                    fixture.run_steps(1)
+                })
+            });
+            if result.is_ok() {
                 let disk = fixture.file_system.lock_disk();
                 assert!(
                     [disk.call_count, disk.sync_count].contains(&index),

@@ -6,11 +6,12 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use walbroker_core::FormatLevel;
 
 use super::fixture::Fixture;
 use super::model::Model;
 use crate::frame::{decode_operations, encode_prefix, get_appended_data};
-use crate::manifest::{MANIFEST_NAME, decode_manifest, read_envelope};
+use crate::manifest::{Envelope, MANIFEST_NAME, Manifest, read_envelope};
 
 fn mutate_bytes(data: &[u8], mutations: &[(Index, u8)]) -> Bytes {
     let mut data = data.to_vec();
@@ -36,11 +37,19 @@ proptest! {
 
     #[test]
     fn manifest_round_trips_and_malformed_manifests_do_not_panic(seed: u64, mutations: [(Index, u8); 2], end: Index) {
-        let mut fixture = Fixture::with_steps(seed, 5);
-        let state = fixture.open_store().unwrap().state;
-        let (_, body) = read_envelope(&fixture.file_system, MANIFEST_NAME.as_ref()).unwrap().unwrap();
-        prop_assert_eq!(decode_manifest(&body).unwrap().1.to_stored_state(), state);
-        decode_manifest(&body[..end.index(body.len())]);
-        decode_manifest(&mutate_bytes(&body, &mutations));
+        for level in [FormatLevel::POSITIONAL, FormatLevel::LATEST] {
+            let mut fixture = Fixture::new(seed);
+            fixture.format_level = level;
+            fixture.restart_store().unwrap();
+            fixture.run_steps(5).unwrap();
+            let state = fixture.open_store().unwrap().state;
+            let directory = &fixture.get_store().create_reader().shared.directory;
+            let envelope = read_envelope(&fixture.file_system, MANIFEST_NAME.as_ref()).unwrap().unwrap();
+            let load_manifest = |body| Manifest::load(directory, &Envelope { body, ..envelope });
+            let manifest = load_manifest(envelope.body.clone()).unwrap();
+            prop_assert_eq!(manifest.index.build_stored_state(manifest.metadata), state);
+            _ = load_manifest(envelope.body.slice(..end.index(envelope.body.len())));
+            _ = load_manifest(mutate_bytes(&envelope.body, &mutations));
+        }
     }
 }

@@ -52,6 +52,10 @@ fn assert_erasure(handle_deletion: fn(&mut Fixture)) {
                 timeline,
                 lsn: Lsn(0),
             },
+            WriteOperation::SetMetadata {
+                timeline,
+                metadata: PAYLOAD.into(),
+            },
         ]);
         for index in 0..seed % 10 + 1 {
             let lsn = fixture.model.timelines[&timeline].get_end_lsn();

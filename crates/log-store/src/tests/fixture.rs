@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use walbroker_core::storage::WriteOperation;
-use walbroker_core::{Generation, NodeId};
+use walbroker_core::{FormatLevel, Generation, NodeId};
 
 use super::memory_file_system::{Fault, MemoryFileSystem};
 use super::model::{Model, generate_bytes};
@@ -34,6 +34,8 @@ pub(super) struct Fixture {
     pub(super) settings: LogStoreSettings,
     pub(super) limits: Limits,
     pub(super) has_background_thread: bool,
+    /// Each open raises the store to this level.
+    pub(super) format_level: FormatLevel,
     pub(super) random: StdRng,
     /// The state after the last confirmed batch.
     pub(super) model: Model,
@@ -61,9 +63,12 @@ impl Fixture {
                 buffer_bytes: 10_000,
                 merge_run_count: 3,
                 merge_extent_count: 6,
+                recent_entry_bytes: 200,
+                max_part_count: 3,
                 ..Limits::new(0, NodeId(1))
             },
             has_background_thread: false,
+            format_level: FormatLevel::LATEST,
             random: StdRng::seed_from_u64(seed),
             model: Model::default(),
             attempted_model: Model::default(),
@@ -87,13 +92,27 @@ impl Fixture {
 
     pub(super) fn open_store(&mut self) -> Result<Recovery, StoreError> {
         self.store = None;
-        let (store, recovery) = LogStore::open_with_limits(
+        let (mut store, recovery) = LogStore::open_with_limits(
             self.settings.clone(),
             self.limits,
             self.has_background_thread,
         )?;
+        store.raise_format_level(self.format_level);
         self.store = Some(store);
         Ok(recovery)
+    }
+
+    pub(super) fn raise_format_level(&mut self, level: FormatLevel) {
+        self.format_level = level;
+        self.get_store().raise_format_level(level);
+    }
+
+    pub(super) fn write_checkpoint(&mut self) {
+        self.get_store()
+            .compactor
+            .lock()
+            .write_checkpoint()
+            .unwrap();
     }
 
     pub(super) fn enable_writes(&mut self, verification: &Verification) -> Result<(), StoreError> {

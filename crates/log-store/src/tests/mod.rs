@@ -7,6 +7,7 @@ mod crashes;
 mod decoders;
 mod erasure;
 mod fixture;
+mod manifests;
 mod memory_file_system;
 mod model;
 mod space;

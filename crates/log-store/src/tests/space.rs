@@ -168,8 +168,8 @@ fn extent_count_grows_much_slower_than_the_append_count() {
         .lock()
         .index
         .timelines
-        .values()
-        .map(|timeline| timeline.extents.len())
+        .iter_timelines()
+        .map(|(_, timeline)| timeline.extents.len())
         .sum::<usize>();
     assert!(extent_count < 200 * 35, "{extent_count}");
     fixture.assert_content();

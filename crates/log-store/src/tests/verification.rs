@@ -202,12 +202,12 @@ fn newer_format_version_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let settings = build_settings(directory.path());
     drop(create_store(&settings));
-    let mut content = b"WALBSTOR\x02\0\0\0".to_vec();
+    let mut content = b"WALBSTOR\x03\0\0\0".to_vec();
     content.extend(crc_fast::crc32_iscsi(&content).to_le_bytes());
     fs::write(settings.data_directory.join("manifest"), content).unwrap();
     assert!(matches!(
         LogStore::open(settings),
-        Err(StoreError::UnsupportedVersion { version: 2, .. })
+        Err(StoreError::UnsupportedVersion { version: 3, .. })
     ));
 }
 

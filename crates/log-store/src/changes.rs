@@ -1,0 +1,116 @@
+//! What has changed since the last checkpoint, which therefore visits no other timeline.
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::index::Index;
+use crate::timeline::{Copier, Timeline};
+
+/// What the manifest lacks of a timeline, besides its start LSN.
+#[derive(Debug)]
+pub(crate) struct Change {
+    /// The extents below it are unchanged.
+    lsn: Lsn,
+    /// The store keeps metadata in memory only here.
+    pub(crate) metadata: Option<Box<[u8]>>,
+}
+
+type ChangeMap = IndexMap<TimelineId, Change, FxBuildHasher>;
+
+/// A changed timeline as of one batch.
+#[derive(Debug)]
+pub(crate) struct CapturedTimeline {
+    pub(crate) id: TimelineId,
+    pub(crate) change: Change,
+    /// The start LSN, and a copy that starts at the first changed byte. `None` after a deletion.
+    pub(crate) content: Option<(Lsn, Timeline)>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Changes {
+    recent: ChangeMap,
+    /// The changes of the snapshot in progress. Each timeline is captured before its next change.
+    uncaptured: ChangeMap,
+    captured: Vec<CapturedTimeline>,
+    /// The end of the append buffer when the last snapshot began.
+    buffer_position: u64,
+}
+
+impl Changes {
+    pub(crate) fn find_metadata(&self, id: TimelineId) -> Option<&[u8]> {
+        self.recent.get(&id)?.metadata.as_deref()
+    }
+
+    /// Returns whether an append to `timeline` needs no [`Index::record_change`], because an
+    /// earlier one has followed the last snapshot.
+    pub(crate) fn has_append(&self, timeline: &Timeline) -> bool {
+        timeline.get_tail_position() >= Some(self.buffer_position)
+    }
+
+    /// Takes back the changes of a snapshot whose checkpoint has failed.
+    pub(crate) fn restore_changes(&mut self, timelines: Vec<CapturedTimeline>) {
+        for CapturedTimeline { id, change, .. } in timelines {
+            let recent = self.lower_lsn(id, change.lsn);
+            recent.metadata = recent.metadata.take().or(change.metadata);
+        }
+    }
+
+    fn lower_lsn(&mut self, id: TimelineId, lsn: Lsn) -> &mut Change {
+        let metadata = None;
+        let change = self.recent.entry(id).or_insert(Change { lsn, metadata });
+        change.lsn = change.lsn.min(lsn);
+        change
+    }
+}
+
+impl Index {
+    /// Precedes each change of a timeline, which leaves its extents below `lsn` where they are.
+    pub(crate) fn record_change(&mut self, id: TimelineId, lsn: Lsn) -> &mut Change {
+        if let Some(change) = self.changes.uncaptured.swap_remove(&id) {
+            self.capture_timeline(id, change);
+        }
+        self.changes.lower_lsn(id, lsn)
+    }
+
+    /// Returns a copy without timelines. Once [`Self::capture_next_timeline`] has returned false,
+    /// [`Self::finish_snapshot`] returns the changed ones in their present state.
+    pub(crate) fn begin_snapshot(&mut self) -> Self {
+        self.buffer.seal_chunk();
+        self.begin_relocation(Copier::Checkpoint);
+        let changes = &mut self.changes;
+        changes.buffer_position = self.buffer.get_end_position();
+        changes.uncaptured = std::mem::take(&mut changes.recent);
+        changes.captured.reserve_exact(changes.uncaptured.len());
+        Self {
+            node_metadata: self.node_metadata.clone(),
+            buffer: self.buffer.clone(),
+            ..self.clone_files()
+        }
+    }
+
+    pub(crate) fn capture_next_timeline(&mut self) -> bool {
+        let next = self.changes.uncaptured.pop();
+        next.map(|(id, change)| self.capture_timeline(id, change))
+            .is_some()
+    }
+
+    pub(crate) fn finish_snapshot(&mut self) -> Vec<CapturedTimeline> {
+        self.changes.uncaptured = ChangeMap::default();
+        std::mem::take(&mut self.changes.captured)
+    }
+
+    fn capture_timeline(&mut self, id: TimelineId, change: Change) {
+        let content = self.timelines.find_slot(id).map(|slot| {
+            let timeline = self.timelines.get_timeline_mut(slot);
+            // Later appends must not extend an extent in the snapshot's part of the buffer.
+            timeline.seal_tail();
+            (timeline.start_lsn, timeline.clone_suffix(change.lsn))
+        });
+        self.changes.captured.push(CapturedTimeline {
+            id,
+            change,
+            content,
+        });
+    }
+}

@@ -1,0 +1,183 @@
+//! The cost of idle timelines, the manifest's parts, and the change of its format.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashSet;
+use walbroker_core::storage::WriteOperation;
+use walbroker_core::{FormatLevel, Lsn, NodeId, TimelineId};
+
+use super::corruption::edit_files;
+use super::fixture::Fixture;
+use super::model::generate_bytes;
+use crate::block::FileId;
+use crate::manifest::{MANIFEST_NAME, read_envelope};
+use crate::policy::{Activity, Limits};
+use crate::timeline::{Extent, Timeline};
+use crate::{StoreError, UnverifiedReason, Verification};
+
+const METADATA_LENGTH: usize = 100;
+
+/// Returns a store with `timeline_count` checkpointed timelines, each with metadata and one extent.
+fn create_fixture(level: FormatLevel, timeline_count: u128) -> Fixture {
+    let mut fixture = Fixture::new(0);
+    (fixture.limits, fixture.format_level) = (Limits::new(64 << 20, NodeId(1)), level);
+    fixture.restart_store().unwrap();
+    fixture.append_bytes(0..timeline_count, 10);
+    replace_metadata(&mut fixture, 0..timeline_count);
+    fixture.write_checkpoint();
+    fixture
+}
+
+fn replace_metadata(fixture: &mut Fixture, timelines: Range<u128>) {
+    let operations = Vec::from_iter(timelines.map(|timeline| WriteOperation::SetMetadata {
+        timeline: timeline.into(),
+        metadata: generate_bytes(&mut fixture.random, METADATA_LENGTH),
+    }));
+    fixture.write_batch(operations);
+}
+
+fn count_parts(fixture: &Fixture) -> usize {
+    let snapshot = fixture.file_system.lock_disk().take_snapshot();
+    let names = snapshot.keys();
+    names.filter(|name| name.ends_with(".manifest")).count()
+}
+
+fn read_format_level(fixture: &Fixture) -> FormatLevel {
+    let envelope = read_envelope(&fixture.file_system, MANIFEST_NAME.as_ref());
+    envelope.unwrap().unwrap().level
+}
+
+#[test]
+fn idle_timeline_with_one_extent_has_72_bytes_and_no_allocation() {
+    assert_eq!((size_of::<Timeline>(), size_of::<Extent>()), (72, 24));
+    let mut fixture = create_fixture(FormatLevel::LATEST, 1);
+    for _ in 0..100 {
+        fixture.append_bytes([0], 10);
+        fixture.write_checkpoint();
+    }
+    let (timeline, lsn) = (0.into(), Lsn(1005));
+    fixture.write_batch(vec![WriteOperation::Trim { timeline, lsn }]);
+    let shared = fixture.get_store().create_reader().shared;
+    let index = &shared.state.lock().index;
+    let extents = &index.timelines.find_timeline(timeline).unwrap().extents;
+    assert!(extents.len() == 1 && !extents.spilled());
+    assert_eq!(index.changes.find_metadata(timeline), None);
+}
+
+#[test]
+fn checkpoints_and_restarts_write_nothing_for_idle_timelines() {
+    let written_counts = [100, 50_000].map(|timeline_count| {
+        let mut fixture = create_fixture(FormatLevel::LATEST, timeline_count);
+        fixture.finish_compaction(Activity::Idle);
+        fixture.assert_verified_restart();
+        for _ in 0..50 {
+            fixture.append_bytes(0..100, 10);
+            replace_metadata(&mut fixture, 0..100);
+            fixture.write_checkpoint();
+        }
+        let written_bytes = fixture.get_store().get_usage().written_bytes;
+        fixture.assert_verified_restart();
+        written_bytes
+    });
+    let [few, many] = written_counts;
+    assert!(many < few * 11 / 10, "{written_counts:?}");
+}
+
+#[test]
+fn merges_keep_the_parts_few_and_cost_in_proportion_to_the_changes() {
+    let (timeline_count, change_count, checkpoint_count) = (20_000, 1000, 100);
+    let mut fixture = create_fixture(FormatLevel::LATEST, timeline_count);
+    let reader = fixture.get_store().create_reader();
+    let mut merged_bytes = 0;
+    for index in 0..checkpoint_count {
+        let start = index * change_count % timeline_count;
+        replace_metadata(&mut fixture, start..start + change_count);
+        fixture.write_checkpoint();
+        assert!(count_parts(&fixture) <= fixture.limits.max_part_count);
+        let initial_bytes = reader.get_usage().written_bytes;
+        fixture.get_store().merger.lock().merge_due_parts().unwrap();
+        merged_bytes += reader.get_usage().written_bytes - initial_bytes;
+    }
+    let changed_bytes = (checkpoint_count * change_count) as u64 * METADATA_LENGTH as u64;
+    assert!(
+        (1..2 * changed_bytes).contains(&merged_bytes),
+        "{merged_bytes}"
+    );
+    fixture.assert_power_loss_recovery();
+}
+
+#[test]
+fn copy_of_a_file_visits_only_its_timelines() {
+    let mut fixture = create_fixture(FormatLevel::LATEST, 1000);
+    fixture.append_bytes(500..503, 10);
+    fixture.write_checkpoint();
+    for _ in 0..2 {
+        let shared = fixture.get_store().create_reader().shared;
+        let last_run = shared.clone_files().files.into_keys().max().unwrap();
+        assert!(matches!(last_run, FileId::Run(_)));
+        let timelines = shared.list_file_timelines(&FxHashSet::from_iter([last_run]));
+        assert_eq!(timelines, [500, 501, 502].map(TimelineId::from));
+        fixture.assert_verified_restart();
+    }
+}
+
+#[test]
+fn manifest_keeps_level_1_until_the_level_is_raised_and_never_returns_to_it() {
+    let mut fixture = create_fixture(FormatLevel::POSITIONAL, 5000);
+    fixture.run_steps(50).unwrap();
+    fixture.assert_power_loss_recovery();
+    assert_eq!(read_format_level(&fixture), FormatLevel::POSITIONAL);
+    assert_eq!(count_parts(&fixture), 0);
+
+    fixture.raise_format_level(FormatLevel::TAGGED);
+    fixture.write_checkpoint();
+    fixture.format_level = FormatLevel::POSITIONAL;
+    fixture.assert_verified_restart();
+    assert_eq!(read_format_level(&fixture), FormatLevel::TAGGED);
+    assert_eq!(count_parts(&fixture), 1);
+}
+
+#[test]
+fn damaged_part_is_found_by_a_merge_or_a_start_and_leaves_the_disk_empty() {
+    for (kind, is_merged) in (0..3).flat_map(|kind| [(kind, false), (kind, true)]) {
+        let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
+        let repairer = fixture.get_store().create_repairer();
+        edit_files(&fixture, |files| {
+            let name = files.keys().find(|name| name.ends_with(".manifest"));
+            let name = name.unwrap().clone();
+            match (kind, files.get_mut(&name).unwrap()) {
+                (0, data) => data[300_000] ^= 1,
+                (1, data) => data.truncate(300_000),
+                _ => drop(files.remove(&name)),
+            }
+        });
+        if is_merged {
+            let store = fixture.get_store();
+            let result = store.merger.lock().merge_parts(0).map(|()| true);
+            assert!(repairer.shared.finish_step(result).is_err());
+            assert!(matches!(store.check_failure(), Err(StoreError::Corrupt(_))));
+        }
+        assert!(matches!(
+            fixture.recover_store(),
+            Verification::Unverified(UnverifiedReason::Corrupt(_))
+        ));
+        assert!(fixture.model.timelines.is_empty());
+        assert_eq!(count_parts(&fixture), 0);
+    }
+}
+
+#[test]
+fn part_of_an_older_backup_is_refused() {
+    let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
+    let mut backup = fixture.file_system.lock_disk().take_snapshot();
+    backup.retain(|name, _| name.ends_with(".manifest"));
+    replace_metadata(&mut fixture, 0..5000);
+    fixture.write_checkpoint();
+    edit_files(&fixture, |files| {
+        let last_part = files
+            .iter_mut()
+            .rfind(|(name, _)| name.ends_with(".manifest"));
+        *last_part.unwrap().1 = backup.into_values().next().unwrap();
+    });
+    assert!(fixture.recover_store().has_new_corruption());
+}
