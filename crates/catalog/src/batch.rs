@@ -10,7 +10,7 @@ use walbroker_core::{
 
 use super::{
     Archival, Catalog, CatalogPosition, CatalogScope, FollowerTable, MAX_TOMBSTONE_COUNT, NodeSpec,
-    ShardSpec, TableChanges, TimelineSpec,
+    ShardSpec, SnapshotIndex, TableChanges, TimelineSpec,
 };
 
 /// The entries that changed from `base_version` to `version`. A snapshot is a batch whose
@@ -46,6 +46,8 @@ pub struct Batch {
     /// The tenant of each of `removed_timelines`. It is empty if `base_version` has all those timelines.
     pub tombstone_tenants: Vec<Option<TenantId>>,
     pub archival: Option<Archival>,
+    /// Set in a snapshot whose content is in other objects. Such a batch cannot be applied.
+    pub snapshot_index: Option<SnapshotIndex>,
 
     /// Set by the recovery of a restored store: the version of the lost history that it has reached.
     pub content_version: Option<CatalogVersion>,
@@ -101,11 +103,18 @@ pub enum BatchError {
     /// The caller applies a snapshot and the later batches to an empty catalog instead.
     #[error("the node gained shard {0}, whose timelines are outside its catalog scope")]
     ShardGained(ShardId),
+    #[error("the catalog batch is the index of a snapshot, and has no timeline")]
+    SnapshotIndex,
+    #[error("the timeline ids of a catalog snapshot do not ascend")]
+    UnorderedPart,
 }
 
 impl CatalogPosition {
     /// Fails unless `batch` is the successor of this position.
     pub(super) fn check_continuity(&self, batch: &Batch) -> Result<(), BatchError> {
+        if batch.snapshot_index.is_some() {
+            return Err(BatchError::SnapshotIndex);
+        }
         if batch.cluster != self.cluster {
             return Err(BatchError::WrongCluster {
                 expected: self.cluster,

@@ -234,7 +234,7 @@ impl Catalog {
         if !self.nodes.contains_key(&id) {
             let consumer = ConsumerSpec::External(id);
             if consumer == ConsumerSpec::NONE
-                || self.iter_timelines().any(|spec| spec.consumer == consumer)
+                || self.iter_consumer_timelines(consumer).next().is_some()
             {
                 return Err(CatalogError::NodeIdReserved(id));
             }

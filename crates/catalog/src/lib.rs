@@ -45,6 +45,7 @@ pub mod registration;
 mod relay;
 mod retention;
 mod ring;
+mod snapshot;
 mod specs;
 mod state;
 mod tables;
@@ -52,6 +53,7 @@ mod tables;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod timeline_table;
 mod upgrade;
 mod view;
 
@@ -71,6 +73,7 @@ pub use placement::TimelineRequest;
 pub use proposal::{Decision, MAX_CHANGES_PER_COMMIT, Proposal};
 pub use relay::RELAY_RING_COUNT;
 pub use retention::{Expiry, ExpiryLimit, RetentionPolicy, RetentionScope};
+pub use snapshot::{MAX_PART_TIMELINE_COUNT, SnapshotIndex, SnapshotObject, SnapshotPart};
 pub use specs::*;
 pub use state::{Catalog, CatalogPosition, CatalogScope};
 pub use tables::{MapChanges, TableChanges};

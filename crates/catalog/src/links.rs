@@ -67,8 +67,9 @@ impl Catalog {
 
     pub(super) fn update_lineage_gaps(&mut self, deleted: TimelineId) {
         let range = deleted.get_lineage_range();
+        let has_live_timeline = self.iter_lineage(deleted).next().is_some();
         let gaps = &mut self.tables.lineage_gaps;
-        if (self.timelines.range(range.clone())).any(|(id, _)| id.has_lineage_of(deleted)) {
+        if has_live_timeline {
             gaps.insert(deleted, ());
         } else {
             for (id, ()) in gaps

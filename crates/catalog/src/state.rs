@@ -1,11 +1,8 @@
 //! The catalog's content at one version.
 
-use std::iter::once;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use imbl::ordmap::DiffItem;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{
@@ -13,6 +10,7 @@ use walbroker_core::{
 };
 
 use super::tables::Tables;
+use super::timeline_table::TimelineTable;
 use super::{
     ConsumerSpec, FollowerTable, NodeSpec, NodeState, ShardSpec, TimelineSpec, TombstoneArchive,
 };
@@ -75,33 +73,7 @@ pub struct Catalog {
     /// Changes up to this version may be missing from the change versions in `tables`.
     pub(super) unrecorded_version: CatalogVersion,
     pub(super) archive: Option<Arc<TombstoneArchive>>,
-    pub(super) timelines: OrdMap<TimelineId, TimelineSpec>,
-    counts: TimelineCounts,
-}
-
-/// Counts over the timelines in scope, so that placement and validation need no scan.
-#[derive(Clone, Debug, Default)]
-struct TimelineCounts {
-    by_replica: FxHashMap<NodeId, usize>,
-    by_first_uploader: FxHashMap<NodeId, usize>,
-    by_shard: FxHashMap<ShardId, usize>,
-}
-
-impl TimelineCounts {
-    fn add_timeline(&mut self, spec: &TimelineSpec, delta: isize) {
-        let add_delta = |count: &mut usize| *count = count.strict_add_signed(delta);
-        for node in spec.membership.iter_nodes() {
-            add_delta(self.by_replica.entry(node).or_default());
-        }
-        add_delta(
-            self.by_first_uploader
-                .entry(spec.first_uploader)
-                .or_default(),
-        );
-        if let ConsumerSpec::Shard(shard) = spec.consumer {
-            add_delta(self.by_shard.entry(shard).or_default());
-        }
-    }
+    pub(super) timelines: TimelineTable,
 }
 
 impl Catalog {
@@ -186,29 +158,51 @@ impl Catalog {
 
     /// Returns a timeline, if it exists and is in scope.
     pub fn get_timeline(&self, timeline: TimelineId) -> Option<TimelineSpec> {
-        self.timelines.get(&timeline).copied()
+        self.timelines.get_timeline(timeline)
     }
 
     /// Iterates over the timelines in scope, in id order.
     pub fn iter_timelines(&self) -> impl Iterator<Item = TimelineSpec> {
-        self.timelines.values().copied()
+        self.iter_timelines_from(TimelineId::default())
     }
 
     /// Iterates in id order over the timelines in scope whose id is at least `first`.
     pub fn iter_timelines_from(&self, first: TimelineId) -> impl Iterator<Item = TimelineSpec> {
-        self.timelines.range(first..).map(|(_, spec)| *spec)
+        self.timelines.iter_selected(first, |_| true)
     }
 
     /// Iterates in id order over the timelines of which `node` is a member or the joining node.
     pub fn iter_node_timelines(&self, node: NodeId) -> impl Iterator<Item = TimelineSpec> {
-        self.iter_timelines()
-            .filter(move |spec| spec.membership.contains(node))
+        (self.timelines).iter_selected(TimelineId::default(), move |row| row.has_replica(node))
     }
 
     /// Iterates in id order over the timelines of `shard`.
     pub fn iter_shard_timelines(&self, shard: ShardId) -> impl Iterator<Item = TimelineSpec> {
-        self.iter_timelines()
-            .filter(move |spec| spec.consumer == ConsumerSpec::Shard(shard))
+        self.iter_consumer_timelines(ConsumerSpec::Shard(shard))
+    }
+
+    /// Iterates in id order over the timelines of `consumer`.
+    pub fn iter_consumer_timelines(
+        &self,
+        consumer: ConsumerSpec,
+    ) -> impl Iterator<Item = TimelineSpec> {
+        self.timelines
+            .iter_selected(TimelineId::default(), move |row| {
+                row.get_consumer() == consumer
+            })
+    }
+
+    /// Iterates in id order over the live timelines of the PostgreSQL lineage of `timeline`.
+    pub fn iter_lineage(&self, timeline: TimelineId) -> impl Iterator<Item = TimelineSpec> {
+        let (first, last) = timeline.get_lineage_range().into_inner();
+        self.iter_timelines_from(first)
+            .take_while(move |spec| spec.id <= last)
+            .filter(move |spec| spec.id.has_lineage_of(timeline))
+    }
+
+    /// Iterates in id order over the timelines with a replica move in progress, and visits no other.
+    pub fn iter_moving_timelines(&self) -> impl ExactSizeIterator<Item = TimelineSpec> {
+        self.timelines.iter_moves()
     }
 
     /// Iterates over the timelines that differ from `previous`, with `None` for one that is no
@@ -217,16 +211,9 @@ impl Catalog {
         &'a self,
         previous: &'a Self,
     ) -> impl Iterator<Item = (TimelineId, Option<TimelineSpec>)> {
-        previous
-            .timelines
-            .diff(&self.timelines)
-            .map(|item| match item {
-                DiffItem::Add(id, spec)
-                | DiffItem::Update {
-                    new: (id, spec), ..
-                } => (*id, Some(*spec)),
-                DiffItem::Remove(id, _) => (*id, None),
-            })
+        self.timelines
+            .iter_changes(&previous.timelines)
+            .map(|specs| (specs.as_ref().into_left().id, specs.right()))
     }
 
     /// Like [`Self::iter_timeline_changes`], but yields each timeline's old and new specs.
@@ -234,14 +221,12 @@ impl Catalog {
         &'a self,
         previous: &'a Self,
     ) -> impl Iterator<Item = TimelineSpec> {
-        previous
-            .timelines
-            .diff(&self.timelines)
-            .flat_map(|item| match item {
-                DiffItem::Add(_, spec) | DiffItem::Remove(_, spec) => once(spec).chain(None),
-                DiffItem::Update { old, new } => once(old.1).chain(Some(new.1)),
+        self.timelines
+            .iter_changes(&previous.timelines)
+            .flat_map(|specs| {
+                let (old, new) = specs.left_and_right();
+                old.into_iter().chain(new)
             })
-            .copied()
     }
 
     /// Returns whether `timeline` has a tombstone that is not archived. Node and fleet scopes hold
@@ -252,26 +237,37 @@ impl Catalog {
 
     /// Returns the number of timelines in scope.
     pub fn get_timeline_count(&self) -> usize {
-        self.timelines.len()
+        self.timelines.get_counts().total
     }
 
     /// Returns the number of timelines in scope of which `node` is a member or the joining node.
     pub fn get_replica_count(&self, node: NodeId) -> usize {
-        self.counts.by_replica.get(&node).copied().unwrap_or(0)
+        *self
+            .timelines
+            .get_counts()
+            .by_replica
+            .get(&node)
+            .unwrap_or(&0)
     }
 
     /// Returns the number of timelines in scope whose `first_uploader` is `node`.
     pub fn get_first_uploader_count(&self, node: NodeId) -> usize {
-        self.counts
+        *self
+            .timelines
+            .get_counts()
             .by_first_uploader
             .get(&node)
-            .copied()
-            .unwrap_or(0)
+            .unwrap_or(&0)
     }
 
     /// Returns the number of timelines in scope that belong to `shard`.
     pub fn get_shard_timeline_count(&self, shard: ShardId) -> usize {
-        self.counts.by_shard.get(&shard).copied().unwrap_or(0)
+        *self
+            .timelines
+            .get_counts()
+            .by_shard
+            .get(&shard)
+            .unwrap_or(&0)
     }
 
     /// Returns the number of timelines in scope that a log node holds or a page server consumes.
@@ -323,21 +319,12 @@ impl Catalog {
 
     /// Inserts or replaces a timeline, or removes it if `spec` is outside the scope.
     pub(super) fn put_timeline(&mut self, spec: TimelineSpec) {
-        if !self.is_in_scope(&spec) {
-            return self.remove_timeline(spec.id);
-        }
-        self.counts.add_timeline(&spec, 1);
-        if let Some(previous) = self.timelines.insert(spec.id, spec) {
-            self.counts.add_timeline(&previous, -1);
-        }
+        let value = self.is_in_scope(&spec).then_some(&spec);
+        self.timelines.set_timeline(spec.id, value);
     }
 
     pub(super) fn remove_timeline(&mut self, timeline: TimelineId) {
-        // `remove` copies the shared path to the key even if the key is absent.
-        if let Some(previous) = self.timelines.get(&timeline) {
-            self.counts.add_timeline(previous, -1);
-            self.timelines.remove(&timeline);
-        }
+        self.timelines.set_timeline(timeline, None);
     }
 
     /// `tenant` is needed only if the catalog has never held the timeline.

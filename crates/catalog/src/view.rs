@@ -106,7 +106,10 @@ impl CatalogView {
                 self.visible = source;
             }
             Some(tenant) => {
-                for spec in source.iter_timelines().filter(|spec| spec.tenant == tenant) {
+                for spec in source
+                    .timelines
+                    .iter_selected(TimelineId::default(), |row| row.get_tenant() == tenant)
+                {
                     self.report_timeline(spec.id, false);
                 }
             }
@@ -203,8 +206,9 @@ impl CatalogView {
         };
         source.tombstones.get(&timeline) == Some(&self.tenant)
             || source.is_lineage_gap(timeline)
-                && (source.timelines.range(timeline.get_lineage_range()))
-                    .any(|(id, spec)| id.has_lineage_of(timeline) && spec.tenant == tenant)
+                && source
+                    .iter_lineage(timeline)
+                    .any(|spec| spec.tenant == tenant)
     }
 
     /// Adds `timeline` or its tombstone to the next batch, and returns false if it has neither.

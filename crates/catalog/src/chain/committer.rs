@@ -64,6 +64,12 @@ struct Answers {
     results: Vec<(Waiter, CommitResult)>,
 }
 
+impl Answers {
+    fn has_unverified_waiter(&self) -> bool {
+        (self.results.iter()).any(|(waiter, _)| !waiter.needs_verification)
+    }
+}
+
 #[derive(Debug)]
 enum Stage {
     ReadingInputs {
@@ -84,6 +90,8 @@ pub(super) struct Committer {
     /// Those that wait for verification, each with its deadline.
     answers: Vec<(Answers, Instant)>,
     failure_time: Option<Instant>,
+    /// The last batch that this process has created without reading it back.
+    unread_id: Option<BatchId>,
 }
 
 impl Committer {
@@ -127,6 +135,10 @@ impl Committer {
 
     pub(super) fn advance_commits(&mut self, now: Instant, log: &mut ChainLog) {
         if self.queue.iter().any(|waiter| !waiter.needs_verification) {
+            // The store may have acknowledged the last commit without storing it.
+            if log.find_batch_id(log.get_last_version()) == self.unread_id.take() {
+                log.discard_pending_batches();
+            }
             log.apply_pending_batches(log.get_last_version());
         }
         match log.get_pending_time() {
@@ -264,8 +276,12 @@ impl Committer {
             results,
         };
         if is_needed {
+            let needs_read_back = answers.has_unverified_waiter();
             self.stage = Some((Stage::Creating(answers), start_time));
-            log.actions.push(ChainAction::Create(batch));
+            log.actions.push(ChainAction::Create {
+                batch,
+                needs_read_back,
+            });
         } else {
             self.answers.push((answers, now + VERIFICATION_TIMEOUT));
         }
@@ -290,12 +306,10 @@ impl Committer {
             let waiters = answers.results.into_iter().map(|(waiter, _)| waiter);
             return answer_waiters(log, waiters, &winner_id.map(|_| None));
         }
-        if answers
-            .results
-            .iter()
-            .any(|(waiter, _)| !waiter.needs_verification)
-        {
+        if answers.has_unverified_waiter() {
             log.apply_pending_batches(answers.version);
+        } else {
+            self.unread_id = answers.id;
         }
         self.answers.push((answers, now + VERIFICATION_TIMEOUT));
     }

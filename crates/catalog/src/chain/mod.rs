@@ -59,7 +59,11 @@ pub enum ChainAction {
         timelines: Vec<TimelineId>,
     },
     /// Creates the batch unless its version exists. Completes with [`CatalogChain::handle_creation`].
-    Create(Arc<Batch>),
+    Create {
+        batch: Arc<Batch>,
+        /// Whether only a read after the write may complete it, because no other node verifies the batch.
+        needs_read_back: bool,
+    },
     /// Reports that `batch` was applied to the head `previous`.
     Applied {
         previous: Arc<Catalog>,

@@ -96,9 +96,7 @@ pub struct UnfinishedChange {
 
 /// Returns the change that `catalog`, which holds every timeline, is in the middle of.
 pub fn find_unfinished_change(catalog: &Catalog) -> Option<UnfinishedChange> {
-    let active_move_count = (catalog.iter_timelines())
-        .filter(|spec| spec.membership.replacement.is_some())
-        .count();
+    let active_move_count = catalog.iter_moving_timelines().len();
     let nodes: Vec<_> = (catalog.iter_nodes())
         .filter(|node| node.state == NodeState::Draining)
         .map(|node| node.id)

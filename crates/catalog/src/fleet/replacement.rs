@@ -134,7 +134,7 @@ fn find_replacement_blocker(
         (catalog.plan_replacement(dead_nodes, is_available, |_, node| may_join(node)))
             .is_ok_and(|moves| !moves.is_empty())
     };
-    let is_moving = (catalog.iter_timelines()).any(|spec| spec.membership.replacement.is_some());
+    let is_moving = catalog.iter_moving_timelines().len() > 0;
     if is_too_much_missing(catalog, loads) {
         Some(ReplacementBlocker::TooManyMissing)
     } else if is_moving || has_plan(&has_space) {
@@ -336,7 +336,8 @@ impl Replacer {
         {
             return;
         }
-        let moves = (catalog.iter_timelines())
+        let moves = catalog
+            .iter_moving_timelines()
             .filter_map(|spec| Some((spec.id, spec.membership.replacement?)));
         let known_moves = std::mem::replace(&mut self.moves, moves.collect());
         let memberships = self.moves.keys().filter_map(|&timeline| {

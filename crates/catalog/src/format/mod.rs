@@ -33,6 +33,7 @@ define_message!(
         archival = 13,
         removed_timelines = 14,
         tombstone_tenants = 15 as Columns,
+        snapshot_index = 16,
         timelines = 100 as Columns,
     }
     unstored { format_level, id, cluster, base_version, version }

@@ -107,6 +107,7 @@ fn build_full_batch(format_level: FormatLevel) -> Batch {
             },
             timelines: vec![34.into()],
         }),
+        snapshot_index: None,
         content_version: Some(CatalogVersion(16)),
         recovery_version: Some(CatalogVersion(17)),
         unrecorded_version: Some(CatalogVersion(0)),

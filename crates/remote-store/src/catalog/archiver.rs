@@ -1,31 +1,42 @@
 //! Writes the snapshots and the archives of tombstones, in the process whose commit made them due.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use walbroker_catalog::{MAX_TOMBSTONE_COUNT, Proposal};
-use walbroker_core::CatalogVersion;
+use walbroker_catalog::{Batch, MAX_TOMBSTONE_COUNT, Proposal};
+use walbroker_core::{CatalogVersion, FormatLevel};
 
 use super::follower::CatalogFollower;
 use crate::StoreError;
 
 /// A reader that starts from a snapshot reads at most about this many batches.
 const SNAPSHOT_INTERVAL: u64 = 256;
+/// It holds those batches in memory, so this many changes of timelines make a snapshot due earlier.
+const MAX_UNSNAPSHOTTED_CHANGES: usize = 1 << 18;
 /// The next commit starts again, so a contended process need not insist.
 const MAX_ATTEMPT_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Archiver {
     is_snapshot_due: AtomicBool,
+    /// Since a snapshot was last due in any process.
+    change_count: AtomicUsize,
+    /// That of the last snapshot of this process. It is locked while the next builds on it.
+    snapshot_version: tokio::sync::Mutex<CatalogVersion>,
     /// The sequence number of the last archive that this process has stored. It is locked from
     /// reading the old archive until the new one is committed.
     stored_sequence: tokio::sync::Mutex<u64>,
 }
 
 impl Archiver {
-    pub(super) fn record_commit(&self, version: CatalogVersion) {
-        self.is_snapshot_due
-            .fetch_or(version.0.is_multiple_of(SNAPSHOT_INTERVAL), Relaxed);
+    pub(super) fn record_batch(&self, batch: &Batch, is_own: bool) {
+        let change_count = self.change_count.load(Relaxed) + batch.estimate_work();
+        let is_due = batch.version.0.is_multiple_of(SNAPSHOT_INTERVAL)
+            || change_count >= MAX_UNSNAPSHOTTED_CHANGES
+                && batch.format_level > FormatLevel::POSITIONAL;
+        self.change_count
+            .store(if is_due { 0 } else { change_count }, Relaxed);
+        self.is_snapshot_due.fetch_or(is_due && is_own, Relaxed);
     }
 }
 
@@ -38,9 +49,7 @@ impl CatalogFollower {
         }
         let follower = self.clone();
         let task = tokio::spawn(async move {
-            if is_snapshot_due
-                && let Err(error) = follower.store.write_snapshot(&follower.get_head()).await
-            {
+            if is_snapshot_due && let Err(error) = follower.write_snapshot().await {
                 tracing::warn!(%error, "cannot write a catalog snapshot");
             }
             if let Err(error) = follower.archive_tombstones().await {
@@ -50,6 +59,16 @@ impl CatalogFollower {
         if self.get_node().is_none() {
             _ = task.await;
         }
+    }
+
+    async fn write_snapshot(&self) -> Result<(), StoreError> {
+        let mut version = self.archiver.snapshot_version.lock().await;
+        let head = self.get_head();
+        if *version < head.get_version() {
+            self.store.write_snapshot(&head).await?;
+            *version = head.get_version();
+        }
+        Ok(())
     }
 
     fn is_archive_due(&self) -> bool {
@@ -71,7 +90,7 @@ impl CatalogFollower {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let head = self.get_head();
             if *stored_sequence != head.get_next_archive_sequence() {
-                self.store.write_snapshot(&head).await?;
+                self.write_snapshot().await?;
                 return self.store.delete_old_archives(&head).await;
             }
             let proposal = Proposal {

@@ -1,6 +1,6 @@
 //! A node's copy of its catalog scope on local disk, for restarts while the store is down.
 //!
-//! The file is a snapshot followed by the differences between published versions. A node deletes
+//! A node deletes
 //! the timelines that its catalog lacks, so the cache must never yield a version below one that
 //! was published: each version is durable before it is published, and a damaged file is discarded
 //! whole instead of being read up to the damage.
@@ -8,17 +8,15 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
 
-use walbroker_catalog::{Batch, Catalog, CatalogScope};
+use walbroker_catalog::{Catalog, CatalogPosition, CatalogScope};
 use walbroker_core::{NodeId, TimelineId};
 
+use super::cache_file::{CacheSize, append_difference, read_cache, write_cache};
 use super::deletion_log::append_deletions;
-use super::format::{decode_batch, encode_batch};
 use crate::StoreError;
 use crate::directory::sync_ancestors;
-
-/// The file is rewritten when its differences exceed the snapshot by this much.
-const REWRITE_SLACK_BYTES: usize = 256 << 10;
 
 pub(super) struct CatalogCache {
     directory: PathBuf,
@@ -26,13 +24,22 @@ pub(super) struct CatalogCache {
     /// The file in which version 0.2.0 has cached only the timelines of one log node.
     partial_path: Option<PathBuf>,
     scope: CatalogScope,
-    /// `None` until this process has written a snapshot.
+    /// `None` until this process has read or written the file.
     appender: Option<Appender>,
+    rewrite: Option<Rewrite>,
 }
 
 struct Appender {
     file: File,
-    remaining_bytes: usize,
+    /// Of the last record.
+    position: CatalogPosition,
+    size: CacheSize,
+}
+
+/// Writes a snapshot of `catalog` to another file, while versions are appended to the current one.
+struct Rewrite {
+    catalog: Catalog,
+    thread: JoinHandle<io::Result<(File, CacheSize)>>,
 }
 
 impl CatalogCache {
@@ -49,11 +56,12 @@ impl CatalogCache {
             directory,
             scope,
             appender: None,
+            rewrite: None,
         }
     }
 
     pub(super) fn remove_catalog(self) -> Result<(), StoreError> {
-        let path = self.path;
+        let path = self.path.clone();
         match fs::remove_file(&path) {
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
                 Err(StoreError::Io { path, cause })
@@ -63,23 +71,45 @@ impl CatalogCache {
     }
 
     /// Returns `None` if the file is absent or damaged.
-    pub(super) fn load_catalog(&self) -> Option<Catalog> {
-        [&self.path]
+    pub(super) fn load_catalog(&mut self) -> Option<Catalog> {
+        let paths = [self.path.clone()]
             .into_iter()
-            .chain(&self.partial_path)
-            .find_map(|path| {
-                let result = match fs::read(path) {
-                    Ok(content) => self.decode_records(&content),
-                    Err(cause) if cause.kind() == io::ErrorKind::NotFound => return None,
-                    Err(cause) => Err(StoreError::Io {
-                        path: path.clone(),
-                        cause,
-                    }),
-                };
-                result
-                    .inspect_err(|error| tracing::warn!(%error, "ignoring the catalog cache"))
-                    .ok()
-            })
+            .chain(self.partial_path.clone());
+        let catalog = { paths }.find_map(|path| {
+            let result = self.load_file(path);
+            result
+                .inspect_err(|error| tracing::warn!(%error, "ignoring the catalog cache"))
+                .ok()?
+        })?;
+        Some(match self.scope {
+            CatalogScope::All => catalog,
+            scope => catalog.restrict_scope(scope),
+        })
+    }
+
+    fn load_file(&mut self, path: PathBuf) -> Result<Option<Catalog>, StoreError> {
+        let file = match File::open(&path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(cause) => return Err(StoreError::Io { path, cause }),
+            Ok(file) => file,
+        };
+        let (catalog, size) = read_cache(&path, &file)?;
+        // The previous process may have ended before it has synced a record or a rename.
+        if path == self.path
+            && file
+                .sync_data()
+                .and_then(|()| self.sync_directory())
+                .is_ok()
+            && let Ok(file) = File::options().append(true).open(path)
+        {
+            let position = catalog.get_position();
+            self.appender = Some(Appender {
+                file,
+                position,
+                size,
+            });
+        }
+        Ok(Some(catalog))
     }
 
     /// Records the deletion of the node's `timelines`. A full disk must not keep it from freeing
@@ -88,24 +118,6 @@ impl CatalogCache {
         if let Err(error) = append_deletions(&self.directory, timelines) {
             tracing::warn!(%error, "cannot record deleted timelines");
         }
-    }
-
-    fn decode_records(&self, mut content: &[u8]) -> Result<Catalog, StoreError> {
-        let name = self.path.display().to_string();
-        let mut batches = Vec::new();
-        while !content.is_empty() || batches.is_empty() {
-            let (record, rest) = content
-                .split_first_chunk()
-                .and_then(|(length, rest)| {
-                    rest.split_at_checked(u64::from_le_bytes(*length) as usize)
-                })
-                .ok_or_else(|| StoreError::from_corruption(&name, "truncated record"))?;
-            batches.push(decode_batch(&name, record)?);
-            content = rest;
-        }
-        let mut catalog = Catalog::with_scope(batches[0].cluster, self.scope);
-        catalog.apply_batches(&batches)?;
-        Ok(catalog)
     }
 
     /// Makes `catalog` durable. `previous` is the catalog of the last call. If the write fails,
@@ -123,6 +135,7 @@ impl CatalogCache {
         };
         tracing::warn!(%error, path = %self.path.display(), "cannot write the catalog cache");
         self.appender = None;
+        _ = fs::remove_file(self.path.with_extension("tmp"));
         match fs::remove_file(&self.path).and_then(|()| self.sync_directory()) {
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(StoreError::Io {
                 path: self.path.clone(),
@@ -133,26 +146,64 @@ impl CatalogCache {
     }
 
     fn write_catalog(&mut self, catalog: &Catalog, previous: &Catalog) -> io::Result<()> {
-        if let Some(appender) = &mut self.appender {
-            let record = encode_record(&catalog.compute_batch(previous));
-            if let Some(remaining_bytes) = appender.remaining_bytes.checked_sub(record.len()) {
-                appender.remaining_bytes = remaining_bytes;
-                appender.file.write_all(&record)?;
-                return appender.file.sync_data();
+        let temporary_path = self.path.with_extension("tmp");
+        let appender =
+            (self.appender.take()).filter(|appender| appender.position == previous.get_position());
+        let is_complete =
+            |rewrite: &mut Rewrite| appender.is_none() || rewrite.thread.is_finished();
+        let rewritten = self.rewrite.take_if(is_complete).map(|rewrite| {
+            let (mut file, mut size) = rewrite.thread.join().expect("a rewrite does not panic")?;
+            size.difference_bytes = append_difference(&mut file, catalog, &rewrite.catalog)?;
+            io::Result::Ok((file, size))
+        });
+        let (file, size) = match (rewritten, appender) {
+            (
+                None,
+                Some(Appender {
+                    mut file, mut size, ..
+                }),
+            ) => {
+                size.difference_bytes += append_difference(&mut file, catalog, previous)?;
+                (file, size)
             }
-        }
-        let record = encode_record(&catalog.to_snapshot());
-        let file = replace_file(&self.path, &record)?;
+            (rewritten, _) => {
+                fs::create_dir_all(&self.directory)?;
+                let written = rewritten.unwrap_or_else(|| write_cache(&temporary_path, catalog))?;
+                fs::rename(&temporary_path, &self.path)?;
+                // A log node's first start creates its whole data directory here.
+                sync_ancestors(&self.directory)?;
+                written
+            }
+        };
+        let position = catalog.get_position();
         self.appender = Some(Appender {
             file,
-            remaining_bytes: record.len() + REWRITE_SLACK_BYTES,
+            position,
+            size,
         });
-        // A log node's first start creates its whole data directory here.
-        sync_ancestors(&self.directory)
+        if self.rewrite.is_none() && size.is_rewrite_due() {
+            let source = catalog.clone();
+            let thread = std::thread::Builder::new().name("catalog-cache".to_owned());
+            self.rewrite = Some(Rewrite {
+                catalog: catalog.clone(),
+                thread: thread.spawn(move || write_cache(&temporary_path, &source))?,
+            });
+        }
+        Ok(())
     }
 
     fn sync_directory(&self) -> io::Result<()> {
         File::open(&self.directory)?.sync_all()
+    }
+}
+
+/// The next user of the directory must be the only one that writes the temporary file.
+impl Drop for CatalogCache {
+    fn drop(&mut self) {
+        if let Some(rewrite) = self.rewrite.take() {
+            _ = rewrite.thread.join();
+            _ = fs::remove_file(self.path.with_extension("tmp"));
+        }
     }
 }
 
@@ -165,9 +216,4 @@ pub(crate) fn replace_file(path: &Path, content: &[u8]) -> io::Result<File> {
     file.sync_data()?;
     fs::rename(temporary_path, path)?;
     Ok(file)
-}
-
-fn encode_record(batch: &Batch) -> Vec<u8> {
-    let encoded = encode_batch(batch);
-    [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat()
 }

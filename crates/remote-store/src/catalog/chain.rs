@@ -9,7 +9,6 @@ use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::PutOptions;
 use walbroker_catalog::chain::{BatchRead, CommitInputs, ReadEnd, StoredBatch};
 use walbroker_catalog::{Batch, BatchError, Catalog, CatalogPosition, CatalogScope, NodeSpec};
 use walbroker_core::{CatalogVersion, ClusterId, FormatLevel, Generation, NodeId, TimelineId};
@@ -17,21 +16,11 @@ use walbroker_core::{CatalogVersion, ClusterId, FormatLevel, Generation, NodeId,
 use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};
 use crate::absence::ABSENCE_DELAYS;
 use crate::blocking::{ENCODED_TIMELINE_BYTES, run_blocking, run_work};
-use crate::envelope::Envelope;
-use crate::keys::{SNAPSHOTS_PREFIX, format_batch_key, format_snapshot_key};
+use crate::keys::format_batch_key;
 use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
-/// Holds the version of a recent snapshot. Superseded snapshots are deleted, so on a versioned
-/// bucket their listing becomes slower without bound.
-const SNAPSHOT_HINT_KEY: &str = "catalog/latest-snapshot";
-const SNAPSHOT_HINT_ENVELOPE: Envelope = Envelope {
-    magic: *b"WBCS",
-    version: 1,
-};
-/// The older snapshot serves readers that listed before the newer one was stored.
-const RETAINED_SNAPSHOT_COUNT: usize = 2;
-const MAX_PARALLEL_READS: u64 = 64;
+pub(super) const MAX_PARALLEL_READS: u64 = 64;
 /// One page of a listing, which covers the batches of several snapshots.
 const MAX_LISTED_COUNT: usize = 1000;
 /// The pauses between attempts to learn the outcome of a create whose request failed.
@@ -136,13 +125,16 @@ impl RemoteStore {
 
     /// Reads the current catalog from the latest snapshot and the batches after it.
     pub async fn load_catalog(&self, scope: CatalogScope) -> Result<Catalog, StoreError> {
-        let mut batches = Vec::from_iter(self.read_latest_snapshot().await?);
-        let version = batches
-            .first()
-            .map(|snapshot| snapshot.version)
-            .unwrap_or_default();
-        batches.extend(self.read_batches_after(version).await?);
-        let Some(first) = batches.first() else {
+        // The final owners of the shards decide which timelines a node has.
+        if let CatalogScope::Node(_) = scope {
+            let catalog = Box::pin(self.load_catalog(CatalogScope::All)).await?;
+            return Ok(run_blocking(move || catalog.restrict_scope(scope)).await);
+        }
+        let snapshot = self.load_latest_snapshot(scope).await?;
+        let version = snapshot.as_ref().map(Catalog::get_version);
+        let batches = self.read_batches_after(version.unwrap_or_default()).await?;
+        let create_empty = || Some(Catalog::with_scope(batches.first()?.cluster, scope));
+        let Some(catalog) = snapshot.or_else(create_empty) else {
             for delay in ABSENCE_DELAYS {
                 tokio::time::sleep(delay).await;
                 self.confirm_missing_cluster().await?;
@@ -151,16 +143,21 @@ impl RemoteStore {
                 store: self.get_location().to_owned(),
             });
         };
-        Ok(apply_batches(Catalog::with_scope(first.cluster, scope), batches).await?)
+        Ok(apply_batches(catalog, batches).await?)
     }
 
     /// Creates `batch` unless its version exists, and returns the batch that has that version.
-    pub(super) async fn create_batch(&self, batch: Arc<Batch>) -> Result<StoredBatch, StoreError> {
+    pub(super) async fn create_batch(
+        &self,
+        batch: Arc<Batch>,
+        needs_read_back: bool,
+    ) -> Result<StoredBatch, StoreError> {
         let key = format_batch_key(batch.version);
         let (encoded, batch) =
             run_work(batch.estimate_work(), move || (encode_batch(&batch), batch)).await;
         match self.create_object(&key, encoded.clone()).await {
             Err(StoreError::Mismatch { .. }) => self.read_existing_batch(batch.version).await,
+            Ok(_) if needs_read_back => self.read_existing_batch(batch.version).await,
             result => result.map(|_| StoredBatch { batch, encoded }),
         }
     }
@@ -188,7 +185,7 @@ impl RemoteStore {
         })
     }
 
-    async fn read_existing_batch(
+    pub(super) async fn read_existing_batch(
         &self,
         version: CatalogVersion,
     ) -> Result<StoredBatch, StoreError> {
@@ -404,61 +401,11 @@ impl RemoteStore {
         })
         .await
     }
-
-    async fn read_latest_snapshot(&self) -> Result<Option<Batch>, StoreError> {
-        if let Some(hint) = self.read_object(SNAPSHOT_HINT_KEY).await?
-            && let Ok(version) = SNAPSHOT_HINT_ENVELOPE.decode_value(SNAPSHOT_HINT_KEY, &hint)
-            && let Some(snapshot) = self.read_snapshot(format_snapshot_key(version)).await?
-        {
-            return Ok(Some(snapshot));
-        }
-        // The chain holds everything that a snapshot does.
-        let objects = ignore_transient_error(self.list_objects(SNAPSHOTS_PREFIX).await)?;
-        for object in objects.into_iter().flatten().rev() {
-            if let Some(snapshot) = self.read_snapshot(object.key).await? {
-                return Ok(Some(snapshot));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns `None` for a corrupt snapshot too, because the chain holds everything that it does.
-    async fn read_snapshot(&self, key: String) -> Result<Option<Batch>, StoreError> {
-        match self.read_batch(key).await {
-            Err(error @ StoreError::Corrupt { .. }) => {
-                tracing::warn!(%error, "skipping a catalog snapshot");
-                Ok(None)
-            }
-            result => result,
-        }
-    }
-
-    /// Stores `catalog`, or a later version, as a snapshot, and deletes superseded snapshots.
-    pub(super) async fn write_snapshot(&self, catalog: &Catalog) -> Result<(), StoreError> {
-        let catalog = match catalog.get_scope() {
-            CatalogScope::All => catalog.clone(),
-            _ => self.load_catalog(CatalogScope::All).await?,
-        };
-        let key = format_snapshot_key(catalog.get_version());
-        let hint = SNAPSHOT_HINT_ENVELOPE.encode_value(&catalog.get_version());
-        let position = catalog.get_position();
-        let encoded = run_blocking(move || encode_batch(&catalog.to_snapshot())).await;
-        match self.create_object(&key, encoded).await {
-            // Snapshots of one position differ in the sections that version 0.4.0 drops.
-            Err(StoreError::Mismatch { .. })
-                if (self.read_batch(key).await?).is_some_and(|it| position.matches_batch(&it)) => {}
-            result => drop(result?),
-        }
-        self.send_put(SNAPSHOT_HINT_KEY, hint, PutOptions::default())
-            .await?;
-        let snapshots = self.list_objects(SNAPSHOTS_PREFIX).await?;
-        let superseded = snapshots.into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
-        let keys = superseded.map(|object| object.key).collect();
-        self.delete_objects(keys).await
-    }
 }
 
-fn ignore_transient_error<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+pub(super) fn ignore_transient_error<T>(
+    result: Result<T, StoreError>,
+) -> Result<Option<T>, StoreError> {
     match result {
         Err(error) if error.is_transient() => {
             tracing::warn!(%error, "reading the catalog without a listing");

@@ -171,9 +171,12 @@ impl ChainDriver {
                     },
                 );
             }
-            ChainAction::Create(batch) => {
+            ChainAction::Create {
+                batch,
+                needs_read_back,
+            } => {
                 self.start_request(
-                    async move { store.create_batch(batch).await },
+                    async move { store.create_batch(batch, needs_read_back).await },
                     estimate_work,
                     |driver, result| {
                         let winner = driver.finish_commit_step(result);

@@ -70,10 +70,10 @@ impl CatalogFollower {
     ) -> Result<(Arc<Self>, watch::Receiver<Arc<Catalog>>), StoreError> {
         let (cached, cache, sweeps) = run_blocking(move || {
             let sweeps = cache_directory.as_deref().map(SweepQueue::open);
-            let cache =
+            let mut cache =
                 cache_directory.map(|directory| CatalogCache::new(directory, scope, log_node));
             (
-                cache.as_ref().and_then(CatalogCache::load_catalog),
+                cache.as_mut().and_then(CatalogCache::load_catalog),
                 cache,
                 sweeps,
             )
@@ -308,9 +308,7 @@ impl CatalogFollower {
 
     /// Schedules the work that `batch`, the successor of `previous`, causes in this process.
     pub(super) fn record_batch(&self, previous: &Catalog, batch: &Batch, is_own: bool) {
-        if is_own {
-            self.archiver.record_commit(batch.version);
-        }
+        self.archiver.record_batch(batch, is_own);
         let is_local = |timeline: &&TimelineId| {
             let spec = previous.get_timeline(**timeline);
             spec.is_some_and(|spec| {

@@ -8,6 +8,8 @@ use crate::StoreError;
 use crate::envelope::Envelope;
 
 const PREFIX_BYTES: usize = 8;
+#[cfg(feature = "store")]
+pub(super) const RECORD_PREFIX_BYTES: usize = 8;
 /// Covers the fields that [`decode_position`] reads.
 pub(super) const HEADER_BYTES: u64 = 96;
 
@@ -48,6 +50,31 @@ pub fn decode_batch(key: &str, encoded: &[u8]) -> Result<Batch, StoreError> {
 /// Decodes the start of a stored batch, without a checksum.
 pub(super) fn decode_position(header: &[u8]) -> Option<CatalogPosition> {
     CatalogPosition::decode_header(header.get(PREFIX_BYTES..)?)
+}
+
+/// Appends an encoded batch with its length, as in a cache or a pack.
+#[cfg(feature = "store")]
+pub(super) fn append_record(encoded: &[u8], output: &mut Vec<u8>) {
+    output.extend((encoded.len() as u64).to_le_bytes());
+    output.extend(encoded);
+}
+
+/// Inverts [`append_record`], and returns `None` at the end of `reader`.
+#[cfg(feature = "store")]
+pub(super) fn read_record(reader: &mut impl std::io::Read) -> std::io::Result<Option<Vec<u8>>> {
+    use std::io::{ErrorKind, Read};
+    let mut prefix = [0; RECORD_PREFIX_BYTES];
+    if reader.read(&mut prefix[..1])? == 0 {
+        return Ok(None);
+    }
+    reader.read_exact(&mut prefix[1..])?;
+    let byte_count = u64::from_le_bytes(prefix);
+    // A damaged length must not decide the size of an allocation.
+    let mut record = Vec::with_capacity(byte_count.min(4 << 20) as usize);
+    if reader.take(byte_count).read_to_end(&mut record)? as u64 != byte_count {
+        return Err(ErrorKind::UnexpectedEof.into());
+    }
+    Ok(Some(record))
 }
 
 #[cfg(test)]

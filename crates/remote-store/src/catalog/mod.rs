@@ -17,6 +17,7 @@ cfg_if::cfg_if! {
         mod archive_copy;
         mod archiver;
         mod cache;
+        mod cache_file;
         mod chain;
         mod committer;
         mod deletion_log;
@@ -24,6 +25,7 @@ cfg_if::cfg_if! {
         mod follower;
         mod node_comparison;
         mod recovery;
+        mod snapshots;
         mod store_client;
         mod sweep_queue;
 

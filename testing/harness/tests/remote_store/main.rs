@@ -10,4 +10,5 @@ mod garbage;
 mod history;
 mod identity;
 mod objects;
+mod snapshots;
 mod validation;

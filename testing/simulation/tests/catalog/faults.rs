@@ -73,7 +73,7 @@ pub(crate) fn finish_seed(mut world: World, process_count: usize) -> BTreeSet<&'
     world.paths
 }
 
-fn build_registration(node: NodeId, port: u64) -> Change {
+pub(crate) fn build_registration(node: NodeId, port: u64) -> Change {
     Change::RegisterNode(NodeRegistration {
         id: node,
         role: if node.0 < LOG_NODE_COUNT {

@@ -5,6 +5,7 @@
 //! run a second fleet on that copy.
 
 mod checker;
+mod dropped_writes;
 mod faults;
 mod races;
 mod redirections;

@@ -8,7 +8,7 @@ use walbroker_core::NodeId;
 use crate::world::World;
 
 /// Proposes a new timeline to the process `index`, and returns the proposal's id.
-fn propose_creation(world: &mut World, index: usize) -> u128 {
+pub(crate) fn propose_creation(world: &mut World, index: usize) -> u128 {
     let id = u128::from(world.generate_number());
     let proposal = Proposal {
         id,

@@ -53,8 +53,17 @@ impl World {
                         chain.handle_commit_inputs(now, inputs)
                     });
                 }
-                ChainAction::Create(batch) => {
+                ChainAction::Create {
+                    batch,
+                    needs_read_back,
+                } => {
                     let batch = store_batch(batch, world.rng.random_bool(0.1));
+                    if std::mem::take(&mut world.drops_next_put) {
+                        let winner = (!needs_read_back).then_some(batch);
+                        return world.schedule_input(delay, process, |chain, now| {
+                            chain.handle_creation(now, winner)
+                        });
+                    }
                     let winner = (!has_failed).then(|| world.create_batch(store, batch.clone()));
                     // The loser of a race reads the winner's batch in another round trip.
                     let has_lost =

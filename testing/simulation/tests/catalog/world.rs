@@ -55,6 +55,8 @@ pub(crate) struct World {
     pub(crate) fault_probability: f64,
     /// The latency in each direction. `None` draws one per request.
     pub(crate) store_latency: Option<Duration>,
+    /// Whether the store acknowledges the next batch without storing it.
+    pub(crate) drops_next_put: bool,
     pub(crate) checker: Checker,
     pub(crate) paths: BTreeSet<&'static str>,
     links: BTreeMap<LinkId, Link>,
@@ -72,6 +74,7 @@ impl World {
             misinformed_processes: BTreeSet::new(),
             fault_probability: 0.0,
             store_latency: None,
+            drops_next_put: false,
             checker: Checker::default(),
             paths: BTreeSet::new(),
             links: BTreeMap::new(),
