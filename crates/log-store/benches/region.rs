@@ -36,6 +36,8 @@ const METADATA_BYTES: u64 = 110;
 const APPENDS_PER_METADATA: usize = 20;
 /// The mean wait for a page server's checkpoint, and an upload.
 const TRIM_DELAY: Duration = Duration::from_secs(20);
+/// A store that writes nothing for this long has finished its merges.
+const MERGE_POLL_INTERVAL: Duration = Duration::from_secs(3);
 /// A prime, so that a byte depends on its timeline and LSN.
 const PATTERN_PERIOD: usize = 1_000_003;
 
@@ -113,6 +115,14 @@ fn open_store(arguments: &Arguments, directory: &Path) -> Result<LogStore> {
         store.begin_generation(store.get_incarnation().generation.next(), Vec::new())?;
     }
     Ok(store)
+}
+
+fn wait_for_merges(store: &LogStore) {
+    let mut previous_bytes = 0;
+    while store.get_usage().written_bytes != previous_bytes {
+        previous_bytes = store.get_usage().written_bytes;
+        std::thread::sleep(MERGE_POLL_INTERVAL);
+    }
 }
 
 fn measure_resident_bytes() -> Result<f64> {
@@ -200,7 +210,6 @@ fn main() -> Result<()> {
     random.fill(&mut period[..]);
     let pattern = &Pattern(period.repeat(2).into());
 
-    let empty_bytes = measure_resident_bytes()?;
     let mut store = open_store(arguments, directory.path())?;
     for start in (0..arguments.idle_timelines).step_by(1000) {
         let operations = (start..arguments.idle_timelines.min(start + 1000)).flat_map(|_| {
@@ -213,6 +222,8 @@ fn main() -> Result<()> {
         store.write_batch(Vec::from_iter(operations))?;
     }
     drop(store);
+    wait_for_merges(&open_store(arguments, directory.path())?);
+    let empty_bytes = measure_resident_bytes()?;
     let mut store = open_store(arguments, directory.path())?;
     let idle_bytes = (measure_resident_bytes()? - empty_bytes) / arguments.idle_timelines as f64;
     println!("bytes_per_idle_timeline {idle_bytes:.0}");

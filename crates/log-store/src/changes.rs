@@ -73,7 +73,7 @@ impl Index {
         self.changes.lower_lsn(id, lsn)
     }
 
-    /// Returns a copy without timelines. Once [`Self::capture_next_timeline`] has returned false,
+    /// Returns a copy without timelines. Once [`Self::capture_timelines`] has returned false,
     /// [`Self::finish_snapshot`] returns the changed ones in their present state.
     pub(crate) fn begin_snapshot(&mut self) -> Self {
         self.buffer.seal_chunk();
@@ -89,10 +89,16 @@ impl Index {
         }
     }
 
-    pub(crate) fn capture_next_timeline(&mut self) -> bool {
-        let next = self.changes.uncaptured.pop();
-        next.map(|(id, change)| self.capture_timeline(id, change))
-            .is_some()
+    /// Captures up to `max_count` timelines, and returns whether more remain.
+    pub(crate) fn capture_timelines(&mut self, max_count: usize) -> bool {
+        let uncaptured = &mut self.changes.uncaptured;
+        let changes = Vec::from_iter(std::iter::from_fn(|| uncaptured.pop()).take(max_count));
+        self.timelines
+            .prefetch_last_extents(changes.iter().map(|(id, _)| *id));
+        for (id, change) in changes {
+            self.capture_timeline(id, change);
+        }
+        !self.changes.uncaptured.is_empty()
     }
 
     pub(crate) fn finish_snapshot(&mut self) -> Vec<CapturedTimeline> {

@@ -19,9 +19,9 @@ enum Descriptor<'a> {
     Append(TimelineId, Lsn, usize),
     Truncate(TimelineId, Lsn),
     Trim(TimelineId, Lsn),
-    SetMetadata(TimelineId, &'a [u8]),
+    SetMetadata(TimelineId, #[serde(with = "serde_bytes")] &'a [u8]),
     Delete(TimelineId),
-    SetNodeMetadata(&'a [u8]),
+    SetNodeMetadata(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

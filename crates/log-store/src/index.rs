@@ -18,7 +18,7 @@ use crate::timeline_table::TimelineTable;
 
 /// From this length, a timeline's appends in one batch are *large*, and may be read from the log
 /// instead of a buffer.
-const MIN_IN_PLACE_LENGTH: u64 = 4096;
+const MIN_IN_PLACE_LENGTH: u64 = 8192;
 /// Large appends are buffered too while they are less than this fraction of the recent log. A few
 /// would keep a whole file from being recycled, until each was read back and copied.
 const IN_PLACE_DIVISOR: u64 = 4;
@@ -168,6 +168,10 @@ fn are_appends_to_one_timeline(left: &&WriteOperation, right: &&WriteOperation) 
 impl Index {
     /// Checks the preconditions of `operations`, which are grouped by timeline.
     pub(crate) fn check_batch(&self, operations: &[&WriteOperation]) -> Result<(), StoreError> {
+        let ids = operations
+            .iter()
+            .filter_map(|operation| operation.get_timeline_id());
+        self.timelines.prefetch_timelines(ids);
         for group in
             operations.chunk_by(|left, right| left.get_timeline_id() == right.get_timeline_id())
         {

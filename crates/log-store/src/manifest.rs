@@ -126,6 +126,7 @@ struct ManifestHeader {
 struct PositionalEntry<'a> {
     id: TimelineId,
     start_lsn: Lsn,
+    #[serde(with = "serde_bytes")]
     metadata: &'a [u8],
     extents: Vec<StoredExtent>,
 }
@@ -212,10 +213,7 @@ impl Manifest {
                 entry.update.is_none() || manifest.add_timeline(entry, encoded).is_some();
             is_added.then_some(()).ok_or(StoreError::MalformedManifest)
         })?;
-        let Index {
-            files, timelines, ..
-        } = &mut manifest.index;
-        files.keys().for_each(|&id| timelines.finish_file(id));
+        manifest.index.timelines.finish_loading();
         Ok(manifest)
     }
 
@@ -249,7 +247,7 @@ impl Manifest {
     fn add_timeline(&mut self, entry: Entry, encoded: &[Bytes]) -> Option<()> {
         let (entry, index) = (to_positional(entry)?, &mut self.index);
         let timeline = Timeline::new(entry.id, entry.start_lsn, entry.extents.len());
-        let slot = index.timelines.insert_timeline(timeline);
+        let slot = index.timelines.load_timeline(timeline);
         for (file, offset, length) in entry.extents {
             if length == 0 || u64::from(offset.checked_add(length)?) > index.files.get(&file)?.size
             {

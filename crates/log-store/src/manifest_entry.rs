@@ -27,6 +27,7 @@ pub(crate) struct Update<'a> {
     /// This many bytes from `start_lsn` are where earlier entries have put them.
     pub(crate) unchanged_length: u64,
     /// `None` if it is that of an earlier entry.
+    #[serde(borrow, with = "serde_bytes")]
     pub(crate) metadata: Option<&'a [u8]>,
     /// The rest of the timeline.
     pub(crate) extents: Vec<StoredExtent>,

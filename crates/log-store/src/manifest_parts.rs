@@ -100,7 +100,8 @@ fn find_merge_start(parts: &[Part], max_count: usize) -> Option<usize> {
         later_length -= part.length;
         part.length <= later_length
     });
-    (parts.len() >= max_count).then(|| start.unwrap_or(parts.len() - 2))
+    let is_due = parts.len() >= max_count || (parts.len() > 1 && start == Some(0));
+    is_due.then(|| start.unwrap_or(parts.len() - 2))
 }
 
 impl Merger {

@@ -164,14 +164,18 @@ impl Merger {
         let is_selected =
             |location: Location| location.to_file().is_some_and(|id| files.contains(&id));
         let (mut selector, mut finished_count) = (Selector::new(is_selected, max_bytes), 0);
-        shared.visit_in_steps(timelines, |index, &id| {
-            index.begin_selection(Copier::Merge, id);
-            if let Some(timeline) = index.timelines.find_timeline(id) {
-                selector.select_extents(timeline)?;
-            }
-            finished_count += 1;
-            ControlFlow::Continue(())
-        });
+        shared.visit_timelines(
+            timelines,
+            |&id| id,
+            |index, &id| {
+                index.begin_selection(Copier::Merge, id);
+                if let Some(timeline) = index.timelines.find_timeline(id) {
+                    selector.select_extents(timeline)?;
+                }
+                finished_count += 1;
+                ControlFlow::Continue(())
+            },
+        );
         let relocation = write_run(shared, &selector.selections, &Default::default(), target)?;
         shared.apply_relocation(&relocation);
         Ok(finished_count)

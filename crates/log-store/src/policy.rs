@@ -1,6 +1,7 @@
 //! When to take a checkpoint, which files to reclaim and which runs to merge. It does no I/O.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use walbroker_core::NodeId;
@@ -42,9 +43,13 @@ pub(crate) struct Limits {
     /// A tier is merged once it has both this many runs and `merge_extent_count` extents.
     pub(crate) merge_run_count: usize,
     pub(crate) merge_extent_count: u64,
+    /// A younger run is merged only if its tier has `young_extent_factor` times as many extents,
+    /// because many bytes are trimmed meanwhile. See `journal/log-store-traffic.md`.
+    pub(crate) min_merge_age: Duration,
+    pub(crate) young_extent_factor: u64,
     /// Beyond this size, the entries in the manifest's own file move to a part.
     pub(crate) recent_entry_bytes: usize,
-    /// The number of the manifest's parts that triggers their merge. It is at least 2.
+    /// The number of the manifest's parts that triggers a merge whatever their sizes. At least 2.
     pub(crate) max_part_count: usize,
 }
 
@@ -64,6 +69,8 @@ impl Limits {
             merge_bytes: (budget / 24).min(1024 * MIB),
             merge_run_count: 16,
             merge_extent_count: 32_768,
+            min_merge_age: Duration::from_mins(2),
+            young_extent_factor: (budget / (256 * MIB)).clamp(1, 32),
             recent_entry_bytes: (budget / 1024).min(MIB / 4) as usize,
             max_part_count: 16,
         }
@@ -79,6 +86,10 @@ impl Limits {
             merge_bytes: self.merge_bytes.min(other.merge_bytes),
             ..self
         }
+    }
+
+    fn get_max_young_extent_count(&self) -> u64 {
+        self.young_extent_factor * self.merge_extent_count
     }
 
     /// Returns how many reclaimable bytes may stay on the disk.
@@ -105,7 +116,7 @@ fn get_garbage_bytes(file: &FileState) -> u64 {
         .saturating_sub(file.live_bytes.div_ceil(PAYLOAD_SIZE as u64) * BLOCK_SIZE as u64)
 }
 
-fn iter_sealed_files(index: &Index) -> impl Iterator<Item = (&FileId, &FileState)> {
+fn iter_sealed_files(index: &Index) -> impl Iterator<Item = (&FileId, &FileState)> + Clone {
     (index.files.iter()).filter(|(id, _)| index.cursor.is_sealed(**id))
 }
 
@@ -156,14 +167,24 @@ fn is_fragmented(file: &FileState) -> bool {
     file.live_bytes < file.extent_count * LARGE_EXTENT_LENGTH
 }
 
-/// Returns the files of each run in each tier below `tier_limit`.
+/// Returns the files of each run in each tier below `tier_limit` that may be merged now.
 fn group_fragmented_files(
     index: &Index,
+    limits: &Limits,
     tier_limit: u8,
 ) -> BTreeMap<u8, BTreeMap<FileId, Vec<FileId>>> {
+    let files =
+        iter_sealed_files(index).filter(|(_, file)| is_fragmented(file) && file.tier < tier_limit);
+    let mut extent_counts = BTreeMap::<u8, u64>::new();
+    for (_, file) in files.clone() {
+        *extent_counts.entry(file.tier).or_default() += file.extent_count;
+    }
     let mut tiers: BTreeMap<u8, BTreeMap<FileId, Vec<FileId>>> = BTreeMap::new();
-    for (id, file) in &index.files {
-        if is_fragmented(file) && file.tier < tier_limit && index.cursor.is_sealed(*id) {
+    for (id, file) in files {
+        let is_young = file
+            .creation_time
+            .is_some_and(|time| time.elapsed() < limits.min_merge_age);
+        if !is_young || extent_counts[&file.tier] >= limits.get_max_young_extent_count() {
             let run = file.run.map_or(*id, FileId::Run);
             tiers
                 .entry(file.tier)
@@ -179,7 +200,7 @@ fn group_fragmented_files(
 /// Returns the extents that each tier has beyond those that make it full. Merging can always reduce
 /// this to zero, whatever the number of timelines.
 pub(crate) fn count_overdue_extents(index: &Index, limits: &Limits) -> u64 {
-    let tiers = group_fragmented_files(index, u8::MAX)
+    let tiers = group_fragmented_files(index, limits, u8::MAX)
         .into_values()
         .map(|runs| {
             let extent_count: u64 = runs
@@ -188,7 +209,8 @@ pub(crate) fn count_overdue_extents(index: &Index, limits: &Limits) -> u64 {
                 .map(|id| index.files[id].extent_count)
                 .sum();
             let full_count = extent_count * limits.merge_run_count as u64 / runs.len() as u64;
-            extent_count.saturating_sub(full_count.max(limits.merge_extent_count))
+            let min_count = limits.get_max_young_extent_count();
+            extent_count.saturating_sub(full_count.max(min_count))
         });
     tiers.sum()
 }
@@ -200,7 +222,7 @@ pub(crate) struct MergePlan {
 
 /// Selects runs of the lowest full tier below `tier_limit`.
 pub(crate) fn plan_merge(index: &Index, limits: &Limits, tier_limit: u8) -> Option<MergePlan> {
-    let tiers = group_fragmented_files(index, tier_limit);
+    let tiers = group_fragmented_files(index, limits, tier_limit);
     let count_extents =
         |run: &[FileId]| -> u64 { run.iter().map(|id| index.files[id].extent_count).sum() };
     let (tier, runs) = tiers.into_iter().find(|(_, runs)| {

@@ -8,7 +8,9 @@ use rustc_hash::FxHashMap;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::append_buffer::AppendBuffer;
-use crate::block::{BLOCK_SIZE, BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE};
+use crate::block::{
+    BLOCK_SIZE, BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE, get_block_range,
+};
 use crate::directory::{OutputFile, ReadRequest, ReadWindow};
 use crate::index::{Relocation, Selection};
 use crate::policy::{LARGE_EXTENT_LENGTH, MAX_MERGE_RUN_COUNT};
@@ -20,6 +22,8 @@ use crate::{DamagedRange, OpenMode, StoreError};
 pub(crate) const WRITE_BLOCK_COUNT: usize = 64;
 const MAX_WRITE_BLOCK_COUNT: usize = 1024;
 const READAHEAD_BLOCK_COUNT: usize = 32;
+/// A read continues across this many blocks without selected bytes.
+const MAX_GAP_BLOCK_COUNT: usize = 2;
 /// The input windows are dropped at this count, which bounds their memory to 8 MiB.
 const MAX_WINDOW_COUNT: usize = MAX_MERGE_RUN_COUNT + 16;
 const PREFETCH_TIMELINE_COUNT: usize = 16;
@@ -60,6 +64,7 @@ impl RunSink<'_> {
                 size: file.written_size as u64,
                 run: Some(self.target.run),
                 tier: self.target.tier,
+                creation_time: Some(Instant::now()),
                 ..FileState::default()
             };
             self.finished_files.push((file.key.id, state));
@@ -176,7 +181,35 @@ struct Input<'a> {
     files: FileTable,
     buffer: &'a AppendBuffer,
     windows: FxHashMap<FileId, ReadWindow>,
+    /// For each run file, whether each block has selected bytes. A log file is not in timeline order.
+    selected_blocks: FxHashMap<FileId, Vec<bool>>,
     data: Vec<u8>,
+}
+
+fn find_selected_blocks(selections: &[Selection]) -> FxHashMap<FileId, Vec<bool>> {
+    let mut files = FxHashMap::<_, Vec<_>>::default();
+    for extent in selections.iter().flat_map(|selection| &selection.extents) {
+        if let Some(id @ FileId::Run(_)) = extent.location.to_file() {
+            let (blocks, range) = (
+                files.entry(id).or_default(),
+                get_block_range(&extent.get_offsets()),
+            );
+            blocks.resize(blocks.len().max(range.end), false);
+            blocks[range].fill(true);
+        }
+    }
+    files
+}
+
+/// Returns the length of the prefix of `is_selected` that ends with a selected block and has no long gap.
+fn count_readahead_blocks(is_selected: &[bool]) -> usize {
+    let mut block_count = 0;
+    for (index, &is_selected) in is_selected.iter().take(READAHEAD_BLOCK_COUNT).enumerate() {
+        if is_selected && index <= block_count + MAX_GAP_BLOCK_COUNT {
+            block_count = index + 1;
+        }
+    }
+    block_count
 }
 
 impl Input<'_> {
@@ -194,7 +227,7 @@ impl Input<'_> {
             self.windows.clear();
         }
         let window = self.windows.entry(id).or_default();
-        let offsets = extent.get_offsets();
+        let (offsets, selected_blocks) = (extent.get_offsets(), self.selected_blocks.get(&id));
         let step = READAHEAD_BLOCK_COUNT * PAYLOAD_SIZE;
         for start in offsets.clone().step_by(step) {
             let request = ReadRequest {
@@ -204,12 +237,9 @@ impl Input<'_> {
                 },
                 range: start..offsets.end.min(start + step),
                 mode: OpenMode::ReadDirect,
-                // A log file is not in timeline order.
-                readahead_block_count: if matches!(id, FileId::Run(_)) {
-                    READAHEAD_BLOCK_COUNT
-                } else {
-                    0
-                },
+                readahead_block_count: selected_blocks.map_or(0, |blocks| {
+                    count_readahead_blocks(&blocks[start / PAYLOAD_SIZE..])
+                }),
             };
             self.data.clear();
             window.read_payload(&self.shared.directory, &request, &mut self.data)?;
@@ -233,6 +263,7 @@ pub(crate) fn write_run(
         files,
         buffer,
         windows: FxHashMap::default(),
+        selected_blocks: find_selected_blocks(selections),
         data: Vec::new(),
     };
     let work_start = &Cell::new(Instant::now());

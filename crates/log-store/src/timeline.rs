@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub(crate) struct FileState {
     pub(crate) run: Option<u64>,
     /// The number of merges that produced the run.
     pub(crate) tier: u8,
+    /// `None` for a log file, and after a restart.
+    #[serde(skip)]
+    pub(crate) creation_time: Option<Instant>,
     #[serde(skip)]
     pub(crate) extent_count: u64,
     #[serde(skip)]

@@ -6,6 +6,7 @@ use hashbrown::HashTable;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
 use walbroker_core::TimelineId;
+use walbroker_core::prefetch::prefetch_object;
 
 use crate::block::FileId;
 use crate::timeline::Timeline;
@@ -47,13 +48,50 @@ impl TimelineTable {
         entries.map(|(slot, timeline)| (slot as Slot, timeline))
     }
 
+    /// Loads the timelines of `ids` into the processor's cache, and returns them or, rarely, others.
+    /// The cache misses of each stage overlap, which those of consecutive lookups do not.
+    pub(crate) fn prefetch_timelines(
+        &self,
+        ids: impl Iterator<Item = TimelineId>,
+    ) -> Vec<&Timeline> {
+        let find_candidate = |id| self.slots.iter_hash(FxBuildHasher.hash_one(id)).next();
+        let candidates = Vec::from_iter(ids.filter_map(find_candidate));
+        let slots = Vec::from_iter(candidates.into_iter().copied());
+        let timelines = slots.into_iter().filter_map(|slot| self.get_timeline(slot));
+        timelines
+            .inspect(|&timeline| prefetch_object(timeline))
+            .collect()
+    }
+
+    /// Like [`Self::prefetch_timelines`], with the last extent of each.
+    pub(crate) fn prefetch_last_extents(&self, ids: impl Iterator<Item = TimelineId>) {
+        let timelines = self.prefetch_timelines(ids).into_iter();
+        timelines
+            .filter_map(|timeline| timeline.extents.last())
+            .for_each(prefetch_object);
+    }
+
     /// The table has no timeline with that id.
     pub(crate) fn insert_timeline(&mut self, timeline: Timeline) -> Slot {
-        let hash = FxBuildHasher.hash_one(timeline.id);
-        let slot = self.timelines.insert(timeline) as Slot;
-        let hash_slot = |&slot: &Slot| FxBuildHasher.hash_one(self.timelines[slot as usize].id);
-        self.slots.insert_unique(hash, slot, hash_slot);
+        let slot = self.load_timeline(timeline);
+        self.add_slot(slot);
         slot
+    }
+
+    /// Like [`Self::insert_timeline`], but no id is found before [`Self::finish_loading`].
+    pub(crate) fn load_timeline(&mut self, timeline: Timeline) -> Slot {
+        self.timelines.insert(timeline) as Slot
+    }
+
+    pub(crate) fn finish_loading(&mut self) {
+        self.slots = HashTable::with_capacity(self.timelines.len());
+        (0..self.timelines.len() as Slot).for_each(|slot| self.add_slot(slot));
+        self.file_slots.values_mut().for_each(Vec::shrink_to_fit);
+    }
+
+    fn add_slot(&mut self, slot: Slot) {
+        let hash_slot = |&slot: &Slot| FxBuildHasher.hash_one(self.timelines[slot as usize].id);
+        self.slots.insert_unique(hash_slot(&slot), slot, hash_slot);
     }
 
     pub(crate) fn remove_timeline(&mut self, slot: Slot) {

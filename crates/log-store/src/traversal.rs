@@ -26,13 +26,11 @@ impl Shared {
         slots.sort_unstable();
         slots.dedup();
         let mut ids = Vec::with_capacity(slots.len());
-        self.visit_in_steps(&slots, |index, &slot| {
-            ids.extend(
-                index
-                    .timelines
-                    .get_timeline(slot)
-                    .map(|timeline| timeline.id),
-            );
+        self.visit_steps(&slots, |index, step| {
+            let timelines = step
+                .iter()
+                .filter_map(|&slot| index.timelines.get_timeline(slot));
+            ids.extend(timelines.map(|timeline| timeline.id));
             ControlFlow::Continue(())
         });
         ids.sort_unstable();
@@ -46,17 +44,21 @@ impl Shared {
         files: &FxHashSet<FileId>,
     ) -> Vec<(TimelineId, Extent, FileKey)> {
         let mut extents = Vec::new();
-        self.visit_in_steps(&self.list_file_timelines(files), |index, &id| {
-            let timeline = index.timelines.find_timeline(id);
-            for extent in timeline.iter().flat_map(|timeline| &timeline.extents) {
-                let file = extent
-                    .location
-                    .to_file()
-                    .filter(|file| files.contains(file));
-                extents.extend(file.map(|file| (id, *extent, index.get_file_key(file))));
-            }
-            ControlFlow::Continue(())
-        });
+        self.visit_timelines(
+            &self.list_file_timelines(files),
+            |&id| id,
+            |index, &id| {
+                let timeline = index.timelines.find_timeline(id);
+                for extent in timeline.iter().flat_map(|timeline| &timeline.extents) {
+                    let file = extent
+                        .location
+                        .to_file()
+                        .filter(|file| files.contains(file));
+                    extents.extend(file.map(|file| (id, *extent, index.get_file_key(file))));
+                }
+                ControlFlow::Continue(())
+            },
+        );
         extents
     }
 
@@ -66,7 +68,7 @@ impl Shared {
         let guard = self.snapshot_lock.lock();
         let mut state = self.state.lock();
         let snapshot = state.index.begin_snapshot();
-        while (0..STEP_SIZE).all(|_| state.index.capture_next_timeline()) {
+        while state.index.capture_timelines(STEP_SIZE) {
             MutexGuard::bump(&mut state);
         }
         let mut timelines = state.index.finish_snapshot();
@@ -92,27 +94,44 @@ impl Shared {
         let _guard = self.snapshot_lock.lock();
         let files = relocation.files.iter().copied();
         self.state.lock().index.files.extend(files);
-        self.visit_in_steps(&relocation.extents, |index, &(id, extent)| {
-            index.relocate_extent(relocation.copier, id, extent);
-            ControlFlow::Continue(())
-        });
-        self.visit_in_steps(&relocation.files, |index, &(id, _)| {
-            index.timelines.finish_file(id);
-            ControlFlow::Continue(())
+        self.visit_timelines(
+            &relocation.extents,
+            |&(id, _)| id,
+            |index, &(id, extent)| {
+                index.relocate_extent(relocation.copier, id, extent);
+                ControlFlow::Continue(())
+            },
+        );
+        for &(id, _) in &relocation.files {
+            self.state.lock().index.timelines.finish_file(id);
+        }
+    }
+
+    /// Calls `visit` for each of `items` until it breaks, with that item's timeline in the cache.
+    pub(crate) fn visit_timelines<T>(
+        &self,
+        items: &[T],
+        get_id: impl Fn(&T) -> TimelineId,
+        mut visit: impl FnMut(&mut Index, &T) -> ControlFlow<()>,
+    ) {
+        self.visit_steps(items, |index, step| {
+            index
+                .timelines
+                .prefetch_last_extents(step.iter().map(&get_id));
+            step.iter().try_for_each(|item| visit(index, item))
         });
     }
 
-    /// Calls `visit` for each of `items` until it breaks. Batches are applied between the calls.
-    pub(crate) fn visit_in_steps<T>(
+    /// Batches are applied between the calls of `visit`.
+    fn visit_steps<T>(
         &self,
         items: &[T],
-        mut visit: impl FnMut(&mut Index, &T) -> ControlFlow<()>,
+        mut visit: impl FnMut(&mut Index, &[T]) -> ControlFlow<()>,
     ) {
         let mut state = self.state.lock();
         _ = items.chunks(STEP_SIZE).try_for_each(|step| {
             MutexGuard::bump(&mut state);
-            step.iter()
-                .try_for_each(|item| visit(&mut state.index, item))
+            visit(&mut state.index, step)
         });
     }
 }

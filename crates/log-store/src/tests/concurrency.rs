@@ -275,7 +275,7 @@ fn snapshot_excludes_batches_between_its_steps() {
             let expected = fixture.model.clone();
             shared.state.lock().index.begin_snapshot();
             fixture.write_random_batch().unwrap();
-            while shared.state.lock().index.capture_next_timeline() {
+            while shared.state.lock().index.capture_timelines(1) {
                 fixture.write_random_batch().unwrap();
             }
             let captured = shared.state.lock().index.finish_snapshot();

@@ -57,6 +57,7 @@ pub(super) struct Disk {
     pub(super) fault: Fault,
     pub(super) call_count: u64,
     pub(super) sync_count: u64,
+    pub(super) read_bytes: u64,
     pub(super) capacity: Option<u64>,
     pub(super) peak_used_bytes: u64,
     /// Each open file has a clone.
@@ -325,7 +326,8 @@ impl File for MemoryFile {
         if self.mode == OpenMode::ReadDirect {
             self.file_system.run_hook();
         }
-        let disk = self.file_system.begin_call()?;
+        let mut disk = self.file_system.begin_call()?;
+        disk.read_bytes += buffer.len() as u64;
         let range = offset as usize..offset as usize + buffer.len();
         if let Some((inode, offset)) = &disk.unreadable_sector
             && Arc::ptr_eq(inode, &self.inode)

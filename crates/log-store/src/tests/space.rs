@@ -1,5 +1,7 @@
 //! Disk use, write amplification and index size, with the limits of a 32 MiB budget.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{Lsn, NodeId};
@@ -351,4 +353,50 @@ fn checkpoint_that_fills_the_file_system_leaves_no_run_file() {
     let result = fixture.get_store().compactor.lock().write_checkpoint();
     assert!(matches!(result, Err(StoreError::DiskFull { .. })));
     assert_eq!(fixture.file_system.lock_disk().get_used_bytes(), used_bytes);
+}
+
+#[test]
+fn young_runs_are_merged_only_beyond_their_limit_of_extents() {
+    for (min_merge_age, young_extent_factor, expects_merge) in [
+        (Duration::from_hours(1), 41, false),
+        (Duration::from_hours(1), 40, true),
+        (Duration::ZERO, 41, true),
+    ] {
+        let mut fixture = Fixture::new(0);
+        fixture.limits = Limits {
+            min_merge_age,
+            young_extent_factor,
+            merge_extent_count: 100,
+            ..Limits::new(BUDGET_BYTES * 4, NodeId(1))
+        };
+        fixture.restart_store().unwrap();
+        for _ in 0..20 {
+            fixture.append_bytes(0..200, 1000);
+            fixture.write_checkpoint();
+        }
+        fixture.finish_compaction(Activity::Busy);
+        let files = fixture
+            .get_store()
+            .create_reader()
+            .shared
+            .clone_files()
+            .files;
+        assert_eq!(files.values().any(|file| file.tier > 0), expects_merge);
+        fixture.assert_power_loss_recovery();
+    }
+}
+
+#[test]
+fn reclamation_reads_only_the_blocks_near_live_bytes() {
+    let mut fixture = create_fixture();
+    (0..10).for_each(|_| fixture.append_bytes(0..50, 1000));
+    fixture.write_checkpoint();
+    for timeline in (0..50).filter(|timeline| timeline % 10 != 0) {
+        trim_timeline(&mut fixture, timeline, 0);
+    }
+    let initial_bytes = fixture.file_system.lock_disk().read_bytes;
+    fixture.finish_compaction(Activity::Idle);
+    let read_bytes = fixture.file_system.lock_disk().read_bytes - initial_bytes;
+    assert!((50_000..100_000).contains(&read_bytes), "{read_bytes}");
+    fixture.assert_content();
 }

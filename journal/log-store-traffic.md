@@ -1,0 +1,50 @@
+# The log store's disk traffic under the region's load
+
+## Problem
+
+In `region-slice.toml`, log nodes wrote 2.3 times their appended bytes and read up to 2.8 times. The targets are 2.0 and 1.0. That 2.3 was low only because
+merges fell behind: once they [no longer scanned all timelines](incremental-manifest.md), the store's benchmark wrote 2.98 times.
+
+## Roofline
+
+| Write | Per appended byte |
+|---|---|
+| The log: records of 490 bytes on average, 23 bytes of descriptor, metadata, and half a block for each frame | 1.09 |
+| The checkpoint's run | 1.0 |
+| The manifest, and zeros in new log files | 0.1 |
+| One merge of the quiet timelines, whose bytes stay for hours | 0.24 |
+
+The first three rows measure 2.19. So 2.0 needs over 40% of the bytes to be written only once, and read from the log. But a frame of 2 ms has about one
+record of each timeline, and the upload of a segment would then read one or two blocks for each record.
+
+## Options
+
+`cargo bench -p walbroker-log-store --bench region -- --directory /dev/shm --seconds 150`, one run each, on a busy machine. A third of the segments are read,
+as by their uploader. Reads are the bytes of system calls.
+
+| Variant | Written | Read | Reads/s | Kept |
+|---|---|---|---|---|
+| Merges at 16 runs, and appends from 4 KiB stay in the log (before) | 2.98 | 2.22 | 6,058 | |
+| **Runs wait two minutes, or for a million extents.** From 8 KiB, and merges read only near selected bytes | 2.59 | 0.84 | 971 | Yes |
+| That, with files of their own for timelines that 5 of 8 checkpoints have copied | 2.58 | 0.88 | 1,322 | No |
+
+These all have the separate files:
+
+| Variant | Written | Read | Reads/s |
+|---|---|---|---|
+| Appends stay in the log from 1 KiB | 2.44 | 1.94 | 8,960 |
+| From 4 KiB | 2.50 | 1.72 | 6,765 |
+| From 8 KiB | 2.57 | 0.87 | 1,331 |
+| From 64 KiB | 2.57 | 0.85 | 1,300 |
+| From 64 KiB, with a fixed read-ahead of 128 KiB in merges | 2.59 | 1.06 | 1,270 |
+| From 64 KiB, without the wait | 3.26 | 1.51 | 814 |
+| From 64 KiB, with a checkpoint for each 64 MiB instead of 32 | 2.47 | 0.69 | 806 |
+
+- Records of 4 KiB are 42% of the bytes. Left in the log, they save 0.07 in writes and cost 0.85 in reads, one record at a time.
+- Separating frequent timelines was a wrong guess, which should have saved 0.2. Probably the wait already lets the same bytes be trimmed, and reclamation copies
+  the slow ones anyway. It was deleted before its commit.
+- The larger buffer would cost every node up to 64 MiB of memory, and double the replay at a start.
+- The wait costs up to 28 MB for each tier, and a read of a timeline's last two minutes has more extents. A node that needs over 7.5 s for a checkpoint's
+  bytes, like those of the reference fleet, merges runs a little later than before.
+
+**The target for writes is missed.**
