@@ -204,6 +204,10 @@ impl LogNode {
                         replica.record_refused_writer(session, term)
                     });
                 }
+                if refusal == Refusal::Unverified && !matches!(role, SessionRole::Peer { .. }) {
+                    self.replicas
+                        .update_at(index, |replica| replica.prioritize_catch_up(context));
+                }
                 // Clients match these by their order, so a refusal must not overtake a state.
                 let replica = self.replicas.get_replica(timeline);
                 let batch = replica
@@ -353,8 +357,12 @@ impl LogNode {
                     ..
                 } => self.handle_range_compared(peer, *answer),
                 Response::Reply { timeline, mut body } => {
-                    if let ReplyBody::Fetched(fetched) = &mut body {
-                        self.clear_outdated_claim(timeline, &mut fetched.state);
+                    match &mut body {
+                        ReplyBody::Fetched(fetched) => {
+                            self.clear_outdated_claim(timeline, &mut fetched.state)
+                        }
+                        ReplyBody::State(state) => self.clear_outdated_claim(timeline, state),
+                        _ => {}
                     }
                     self.update_replica(timeline, |replica, context| match body {
                         ReplyBody::Fetched(fetched) => {
@@ -519,6 +527,7 @@ fn dispatch_request(
         }
         (RequestBody::Forwarded(_), _) => {}
         (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
+            replica.record_client_request(context.now);
             replica.learn_uploaded(context, lsn)
         }
         (RequestBody::ResetObservedCommit(end_lsn), SessionRole::Client { tenant: None }) => {

@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use walbroker_catalog::{Catalog, ConsumerSpec};
+use walbroker_catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use walbroker_core::protocol::{ReplicaState, Request, RequestBody};
 use walbroker_core::rules::UnverifiedCause;
-use walbroker_core::{Instant, TimelineId};
+use walbroker_core::{Instant, NodeId, TimelineId};
 
 use crate::LogNode;
 use crate::disk_queue::BatchNumber;
@@ -32,6 +32,8 @@ pub(crate) struct OutdatedTimelines {
     has_recovery: bool,
     /// Whether this disk has taken part in the recovery, which records damage if it has reason to.
     pub(crate) is_store_recovered: bool,
+    /// Whether the node is starting, and will mark every replica unverified.
+    pub(crate) is_unverified_start: bool,
 }
 
 impl OutdatedTimelines {
@@ -275,13 +277,24 @@ impl LogNode {
                     replica.change_membership(context, spec.membership)
                 });
             }
-            (Some(spec), None) => self.replicas.insert_replica(|index| {
-                let mut replica =
-                    Replica::create(context, index, &spec, self.outdated.find_unverified_cause());
-                replica.consumer_node = catalog.get_consumer_node(spec.consumer);
-                replica
-            }),
+            (Some(spec), None) => {
+                let consumer_node = catalog.get_consumer_node(spec.consumer);
+                return self.create_replica(&spec, consumer_node);
+            }
         }
         context.save_metadata();
+    }
+
+    fn create_replica(&mut self, spec: &TimelineSpec, consumer_node: Option<NodeId>) {
+        let cause = self.outdated.find_unverified_cause();
+        if cause.is_none() && self.create_idle_replica(spec, self.outdated.is_unverified_start) {
+            return;
+        }
+        self.replicas.insert_replica(|index| {
+            let mut replica = Replica::create(&mut self.context, index, spec, cause);
+            replica.consumer_node = consumer_node;
+            replica
+        });
+        self.context.save_metadata();
     }
 }

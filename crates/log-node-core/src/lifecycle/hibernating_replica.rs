@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use walbroker_core::Instant;
-use walbroker_core::protocol::{Refusal, ReplicaState};
+use walbroker_core::protocol::{Refusal, ReplicaState, RequestBody};
 
 use super::hibernation::IdleReplica;
 use super::metadata::ReplicaMetadata;
 use crate::Event;
 use crate::context::Context;
+use crate::disk_queue::Output;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaIndex;
 
@@ -18,9 +19,9 @@ const MIN_AWAKE_DURATION: Duration = Duration::from_millis(250);
 /// What a replica has been awake for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Activity {
-    /// A client's last request, or else the creation or the start of the process.
+    /// A client's last request or a peer's last sign of use, or else the start of the process.
     Client(Instant),
-    /// A wake-up, after which no client has sent a request.
+    /// A creation or a wake-up, after which no client has sent a request.
     Woken(Instant),
     /// The same, for a digest that a peer has not matched.
     Unmatched(Instant),
@@ -39,24 +40,44 @@ impl Replica {
     /// Returns whether the quiescent replica has been idle for `delay`, and would lose nothing in a
     /// restart but streams whose sessions watch its shard.
     pub(super) fn may_hibernate(&self, context: &Context, delay: Duration) -> bool {
-        let is_idle = match self.activity {
-            Activity::Client(time) => context.now - time >= delay,
-            Activity::Woken(time) | Activity::Unmatched(time) => {
-                context.now - time >= MIN_AWAKE_DURATION
-            }
-        };
         let segment_lsn = self.spec.segment_size.round_down(self.acceptor.end_lsn);
-        is_idle
+        self.is_idle(context.now, delay)
             && !self.has_unreleased_bytes()
             && self.log.get_start_lsn() >= segment_lsn
             && self.log.get_extents().is_empty()
             && self.spec.membership.replacement.is_none()
             && self.find_due_state_transfer(context).is_none()
             && context.disk.is_durable(self.log.get_last_batch())
-            && self
-                .streams
-                .iter_sessions()
-                .all(|session| context.watches.is_watching(session, self.spec.consumer))
+            && !self.has_unwatched_stream(context)
+    }
+
+    /// Returns whether the quiescent replica stays awake for a stream or a hold, which its peers may
+    /// lack, and has not told them for half of `delay`.
+    pub(super) fn is_use_notice_due(&self, context: &Context, delay: Duration) -> bool {
+        self.is_idle(context.now, delay / 2)
+            && (self.is_trim_held || self.has_unwatched_stream(context))
+    }
+
+    /// Keeps the peers awake too. Otherwise each of their comparisons would wake them.
+    pub(super) fn send_use_notice(&mut self, context: &mut Context) {
+        self.record_client_request(context.now);
+        for peer in self.spec.membership.iter_peers(context.node) {
+            let request = RequestBody::Uploaded(self.uploader.get_uploaded_lsn());
+            let output = Output::Request(peer, self.spec.id, request);
+            self.log.emit_when_durable(context, output);
+        }
+    }
+
+    fn is_idle(&self, now: Instant, delay: Duration) -> bool {
+        match self.activity {
+            Activity::Client(time) => now - time >= delay,
+            Activity::Woken(time) | Activity::Unmatched(time) => now - time >= MIN_AWAKE_DURATION,
+        }
+    }
+
+    fn has_unwatched_stream(&self, context: &Context) -> bool {
+        let mut sessions = self.streams.iter_sessions();
+        sessions.any(|session| !context.watches.is_watching(session, self.spec.consumer))
     }
 
     /// Returns whether the disk holds the replica, and otherwise adds it to the open batch.
@@ -125,6 +146,7 @@ impl Replica {
     ) {
         if matches!(self.activity, Activity::Unmatched(_)) && self.is_verified() {
             self.update_acceptor(context, |acceptor| acceptor.copy_promises(peer_state));
+            self.copy_stream_claim(peer_state);
         }
     }
 }

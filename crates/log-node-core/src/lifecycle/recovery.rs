@@ -133,13 +133,17 @@ impl LogNode {
             node.context
                 .restore_applied_exclusions(catalog, &metadata.applied_exclusions);
         }
+        node.outdated.is_unverified_start = unverified_cause.is_some();
         node.handle_catalog(now, catalog);
+        node.outdated.is_unverified_start = false;
         node.context.restore_admission(metadata.catalog_epoch);
         if let Some(cause) = unverified_cause {
             // An old disk can refer to objects that a later generation has deleted.
             let tails = &mut node.context.tails;
             tails.set_suspects(now, tails.list_objects());
             node.update_all_replicas(|replica, context| replica.mark_unverified(context, cause));
+            // The catalog may have added groups.
+            node.hibernating.mark_unverified(&mut node.context, cause);
         }
         node.initialize_statistics();
         Ok(node)

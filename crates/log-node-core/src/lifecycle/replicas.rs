@@ -30,6 +30,7 @@ impl Replica {
     ) -> Self {
         let metadata = ReplicaMetadata::new(context.format_level, spec);
         let mut replica = Self::restore(context, index, metadata, None);
+        replica.activity = Activity::Woken(context.now);
         if spec.membership.replacement.is_some() {
             replica.change_membership(context, spec.membership);
         }

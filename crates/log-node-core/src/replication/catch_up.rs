@@ -60,6 +60,8 @@ pub(crate) struct CatchUp {
     /// The latest expiry of the grants of the peers that have answered a joining replica. `None` if
     /// one is unknown, or if this replica may have granted at its membership version.
     peer_grant_expiry: Option<Instant>,
+    /// Whether a client waits for the replica.
+    is_requested: bool,
     /// The last writer that the unverified replica has refused, which learns when that ends.
     pub(crate) refused_writer: Option<(SessionId, Term)>,
 }
@@ -77,6 +79,7 @@ impl CatchUp {
             short_answer_counts: Default::default(),
             recovery_deadline: None,
             peer_grant_expiry: None,
+            is_requested: false,
             refused_writer: None,
         }
     }
@@ -130,7 +133,17 @@ impl CatchUp {
     pub(super) fn queue_fetch(&mut self, context: &mut Context) {
         if matches!(self.step, Step::Waiting { .. }) || self.is_deferred() {
             self.step = Step::Queued(Priority::Urgent);
-            context.fetches.push_urgent(self.timeline);
+            context
+                .fetches
+                .push_urgent(self.timeline, self.is_requested);
+        }
+    }
+
+    /// [`Self::select_donor`] ignores the entry that remains in the other queue.
+    pub(super) fn prioritize_fetches(&mut self, context: &mut Context) {
+        let was_requested = std::mem::replace(&mut self.is_requested, true);
+        if !was_requested && self.step == Step::Queued(Priority::Urgent) {
+            context.fetches.push_urgent(self.timeline, true);
         }
     }
 

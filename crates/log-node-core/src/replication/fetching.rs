@@ -211,6 +211,13 @@ impl Replica {
         }
     }
 
+    /// Lets the fetches of a replica that has refused a client go before all others.
+    pub(crate) fn prioritize_catch_up(&mut self, context: &mut Context) {
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.prioritize_fetches(context);
+        }
+    }
+
     pub(crate) fn record_refused_writer(&mut self, session: SessionId, term: Term) {
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.refused_writer = Some((session, term));

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use walbroker_catalog::TimelineSpec;
 use walbroker_core::protocol::ReplicaState;
 use walbroker_core::rules::{Exclusion, PeerStateTransfer, Reconciliation};
 use walbroker_core::timeouts::MAX_STATE_TRANSFER_DELAY;
@@ -50,12 +51,10 @@ impl Replica {
             })
     }
 
-    /// A timeline that was created during an exclusion has formed no quorum with the excluded node,
-    /// so there is nothing to take over. That helps while the partner is down too.
+    /// See [`Context::may_inherit`].
     pub(crate) fn inherit_exclusion(&mut self, context: &mut Context) {
         if let Some(exclusion) = self.find_due_state_transfer(context)
-            && self.spec.membership.version.0 == 1
-            && context.exclusion.is_in_applied_catalog(exclusion)
+            && context.may_inherit(&self.spec, exclusion)
         {
             self.state_transfer = Some(Box::new(PeerStateTransfer::new(Some(exclusion))));
             self.log.save_metadata(context);
@@ -95,6 +94,15 @@ impl Replica {
         self.update_uploader(|uploader, view| {
             uploader.merge_promise(context, view, state.progress.lease)
         });
+    }
+}
+
+impl Context {
+    /// Returns whether the new replica of `spec` starts with the state transfer for `exclusion`. A timeline
+    /// that was created during it has formed no quorum with the excluded node, so there is nothing to
+    /// take over. That helps while the partner is down too.
+    pub(crate) fn may_inherit(&self, spec: &TimelineSpec, exclusion: Exclusion) -> bool {
+        spec.membership.version.0 == 1 && self.exclusion.is_in_applied_catalog(exclusion)
     }
 }
 

@@ -77,9 +77,15 @@ impl Replica {
 
     /// Keeps an external consumer fenced across a lost disk or a replica move.
     pub(crate) fn inherit_stream_claim(&mut self, peer_state: &ReplicaState) {
+        if !self.is_verified() {
+            self.copy_stream_claim(peer_state);
+        }
+    }
+
+    pub(crate) fn copy_stream_claim(&mut self, peer_state: &ReplicaState) {
         // A peer with an older catalog may hold the claim of the previous consumer.
         let peer_consumer = peer_state.external_consumer.map(ConsumerSpec::External);
-        if !self.is_verified() && peer_consumer == Some(self.spec.consumer) {
+        if peer_consumer == Some(self.spec.consumer) {
             self.streams.inherit_claim(peer_state.stream_epoch.claim);
         }
     }

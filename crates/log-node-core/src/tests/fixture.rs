@@ -38,6 +38,14 @@ pub(super) struct Cluster {
     sessions: Vec<(NodeId, Vec<Response>)>,
 }
 
+/// Returns settings for a test that changes a replica without a request, which would wake it.
+pub(crate) fn build_awake_settings() -> LogNodeSettings {
+    LogNodeSettings {
+        hibernation_delay: None,
+        ..LogNodeSettings::default()
+    }
+}
+
 pub(super) fn start_node(now: Instant, catalog: &mut Catalog, node: NodeId) -> LogNode {
     catalog
         .apply_changes([Change::AdvanceGeneration(node)])
@@ -97,7 +105,10 @@ impl Cluster {
     }
 
     pub(super) fn get_replica_count(&self, node: NodeId) -> usize {
-        self.nodes[node.0 as usize].replicas.get_count()
+        self.nodes[node.0 as usize]
+            .get_statistics()
+            .load
+            .timeline_count as usize
     }
 
     /// Commits the exclusion of `node`, and returns its generation.

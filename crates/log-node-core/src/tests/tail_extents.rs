@@ -37,7 +37,13 @@ pub(super) fn start_node(timelines: Vec<StoredTimeline>) -> LogNode {
         verification: DiskVerification::Verified,
         disk_usage: DISK_USAGE,
     };
-    LogNode::recover(Instant::ZERO, LogNodeSettings::default(), startup, &catalog).unwrap()
+    LogNode::recover(
+        Instant::ZERO,
+        super::fixture::build_awake_settings(),
+        startup,
+        &catalog,
+    )
+    .unwrap()
 }
 
 pub(super) fn build_empty_metadata() -> ReplicaMetadata {

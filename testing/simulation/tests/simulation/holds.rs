@@ -106,3 +106,24 @@ fn idle_replicas_trim_held_segments_above_a_quarter_of_the_disk() {
     simulation.set_disk_budget(15 * SEGMENT_BYTES);
     expect_first_segment(&mut simulation, 4);
 }
+
+#[test]
+fn hold_keeps_segments_of_a_timeline_that_has_hibernated() {
+    let mut settings = SimulationSettings::default();
+    settings.log_node.hibernation_delay = Some(std::time::Duration::from_secs(1));
+    let mut simulation = start_scenario_with(settings);
+    simulation.check_hibernation();
+    create_hold(&mut simulation, Lsn(SEGMENT_BYTES + 1));
+    commit_segments(&mut simulation, 4);
+    expect_first_segment(&mut simulation, 1);
+    for node in MEMBERS {
+        simulation.restart_node(node, Shutdown::Crash);
+    }
+    expect_first_segment(&mut simulation, 1);
+
+    let hold = simulation.get_catalog().list_holds(TIMELINE).remove(0);
+    let (name, id) = (hold.name, hold.id);
+    change_hold(&mut simulation, HoldChange::Release { name, id });
+    expect_first_segment(&mut simulation, 4);
+    simulation.check_hibernation();
+}

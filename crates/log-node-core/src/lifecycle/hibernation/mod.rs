@@ -5,6 +5,7 @@
 //! a group's status has, or follows, the write of every replica that has joined or left that group.
 
 mod comparison;
+mod creation;
 mod digest_tree;
 mod notices;
 mod record;
@@ -55,6 +56,13 @@ impl LogNode {
         let timelines = idle_replicas.map(|replica| replica.spec.id);
         for timeline in Vec::from_iter(timelines.take(MAX_CHANGES_PER_TICK)) {
             self.hibernate_replica(timeline);
+        }
+        let replicas = self.replicas.iter_quiescent(slice);
+        let used_replicas =
+            replicas.filter(|replica| replica.is_use_notice_due(&self.context, delay));
+        let timelines = used_replicas.map(|replica| replica.spec.id);
+        for timeline in Vec::from_iter(timelines.take(MAX_CHANGES_PER_TICK)) {
+            self.update_replica(timeline, Replica::send_use_notice);
         }
     }
 

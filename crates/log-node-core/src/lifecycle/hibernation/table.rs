@@ -131,6 +131,12 @@ impl HibernationTable {
         Some(replica)
     }
 
+    /// Returns the state transfer of the group that a replica with `membership` would join.
+    pub(super) fn find_state_transfer(&self, membership: &Membership) -> Option<Exclusion> {
+        let group = self.groups.get(&to_group_key(membership))?;
+        group.status.get_state_transfer()
+    }
+
     pub(crate) fn list_group_summaries(&self) -> Vec<GroupSummary> {
         let summarize_group = |(&members, group): (&GroupKey, &Group)| {
             Some(GroupSummary {

@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,13 +16,14 @@ const MAX_URGENT_COUNT: usize = 1024;
 /// window takes the processors from commits, and a smaller one leaves a second failure unprotected.
 const MAX_DEFERRED_COUNT: usize = 96;
 
-/// Urgent fetches start in order of arrival. Deferred ones are small, and nothing waits for them.
+/// Urgent fetches start in order of arrival, and first those that a client waits for. Deferred ones are small, and nothing waits for them.
 ///
 /// A message and its wake-ups cost far more than a small fetch, so deferred fetches start in cyclic
 /// order of (donor, timeline). Their window travels as one message, which is read in disk order.
 #[derive(Debug)]
 pub(crate) struct FetchQueue {
     urgent: TransferQueue<TimelineId, TimelineId, (NodeId, u64)>,
+    requested: VecDeque<TimelineId>,
     /// The bytes of the urgent fetches that each donor has not answered.
     pending_bytes: FxHashMap<NodeId, u64>,
     waiting_deferred: BTreeSet<(NodeId, TimelineId)>,
@@ -35,6 +36,7 @@ impl FetchQueue {
     pub(crate) fn new(node: NodeId, max_urgent_bytes: u64) -> Self {
         Self {
             urgent: TransferQueue::new(MAX_URGENT_COUNT, max_urgent_bytes),
+            requested: VecDeque::new(),
             pending_bytes: FxHashMap::default(),
             waiting_deferred: BTreeSet::new(),
             active_deferred: FxHashSet::default(),
@@ -42,8 +44,12 @@ impl FetchQueue {
         }
     }
 
-    pub(super) fn push_urgent(&mut self, timeline: TimelineId) {
-        self.urgent.waiting.push_back(timeline);
+    pub(super) fn push_urgent(&mut self, timeline: TimelineId, is_requested: bool) {
+        if is_requested {
+            self.requested.push_back(timeline);
+        } else {
+            self.urgent.waiting.push_back(timeline);
+        }
     }
 
     /// Returns whether bulk work may add urgent fetches, and still leaves room for those of clients.
@@ -52,7 +58,8 @@ impl FetchQueue {
     }
 
     pub(crate) fn pop_urgent(&mut self) -> Option<TimelineId> {
-        self.urgent.pop_admissible()
+        let requested = self.requested.pop_front_if(|_| self.urgent.has_capacity());
+        requested.or_else(|| self.urgent.pop_admissible())
     }
 
     pub(super) fn start_urgent(&mut self, donor: NodeId, timeline: TimelineId, byte_count: u64) {

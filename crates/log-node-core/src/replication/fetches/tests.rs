@@ -9,6 +9,7 @@ use walbroker_core::protocol::{
 use walbroker_core::{Generation, Instant, Lsn, Term, TermHistory};
 
 use super::*;
+use crate::tests::fixture::build_awake_settings;
 use crate::{DiskUsage, DiskVerification, LogNode, NodeIdentity, Startup, TICK_INTERVAL};
 
 const NODE: NodeId = NodeId(0);
@@ -46,7 +47,7 @@ impl LaggingNode {
             verification: DiskVerification::Verified,
             disk_usage: DISK_USAGE,
         };
-        let mut node = LogNode::recover(NOW, Default::default(), startup, &catalog).unwrap();
+        let mut node = LogNode::recover(NOW, build_awake_settings(), startup, &catalog).unwrap();
         let mut peer_state = ReplicaState {
             history: TermHistory::default().start_term(Term(1), Lsn(0)),
             ..ReplicaState::default()
@@ -214,4 +215,14 @@ fn deferred_fetch_that_is_queued_again_waits_for_the_others() {
         assert_eq!(queue.pop_deferred(), Some(expected));
         queue.push_deferred(PEERS[0], expected);
     }
+}
+
+#[test]
+fn fetch_that_a_client_waits_for_goes_first() {
+    let mut queue = FetchQueue::new(NODE, u64::MAX);
+    for (number, is_requested) in [(1, false), (2, true), (3, false), (4, true)] {
+        queue.push_urgent(number.into(), is_requested);
+    }
+    let order = Vec::from_iter(std::iter::from_fn(|| queue.pop_urgent()));
+    assert_eq!(order, [2, 4, 1, 3].map(TimelineId::from));
 }
