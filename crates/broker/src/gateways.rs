@@ -47,14 +47,26 @@ impl GatewayTable {
             .collect()
     }
 
-    pub(crate) fn diagnose_gateways(&self, cluster: ClusterId) -> Option<Finding> {
+    pub(crate) fn diagnose_gateways(
+        &self,
+        cluster: ClusterId,
+        revoked_key_count: u64,
+    ) -> impl Iterator<Item = Finding> {
         let gateways = self.list_gateways(cluster);
-        let names = gateways
-            .iter()
-            .filter(|gateway| gateway.is_silent)
-            .map(|gateway| format!("gateway {} at {}", gateway.id, gateway.address));
-        let names = Vec::from_iter(names);
-        (!names.is_empty()).then(|| Finding::new(Cause::GatewaySilent, names.join(", ")))
+        let find_cause = move |gateway: &GatewayReport| {
+            (gateway.is_silent.then_some(Cause::GatewaySilent))
+                .or((gateway.revoked_key_count < revoked_key_count)
+                    .then_some(Cause::RevocationMissing))
+        };
+        [Cause::GatewaySilent, Cause::RevocationMissing]
+            .into_iter()
+            .filter_map(move |cause| {
+                let names = (gateways.iter())
+                    .filter(|gateway| find_cause(gateway) == Some(cause))
+                    .map(|gateway| format!("gateway {} at {}", gateway.id, gateway.address));
+                let names = Vec::from_iter(names);
+                (!names.is_empty()).then(|| Finding::new(cause, names.join(", ")))
+            })
     }
 }
 

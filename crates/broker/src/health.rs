@@ -10,7 +10,8 @@ use walbroker_broker_core::{LagScan, TimelineView};
 use walbroker_core::{ClusterId, Instant};
 use walbroker_health::{
     Cause, Finding, FleetHealth, FleetObservation, HealthBoard, NodeReport, Roster, TimelineHealth,
-    TimelineObservation, diagnose_certificate, diagnose_fleet, diagnose_timeline,
+    TimelineObservation, diagnose_certificate, diagnose_credentials, diagnose_fleet,
+    diagnose_timeline,
 };
 use walbroker_proto::v1::{
     GetFleetHealthRequest, HealthDocument, ListWorstTimelinesRequest, ListWorstTimelinesResponse,
@@ -122,6 +123,10 @@ impl HealthService {
         let create_finding =
             |(node, error)| Finding::new(Cause::BrokerRefused, error).with_node(node);
         health.add_node_findings(refusals.into_iter().map(create_finding).collect());
+        let revoked_key_count = self.transport.get_revoked_key_count() as u64;
+        health.add_node_findings(self.access_board(cluster, |board| {
+            diagnose_credentials(board.iter_current_reports(now), revoked_key_count)
+        }));
         health
     }
 
@@ -134,7 +139,8 @@ impl HealthService {
             self.broker.complete_scan(&mut scan).await;
             health.finish_census(scan.census.unwrap_or_default());
         }
-        health.add_findings(self.gateways.diagnose_gateways(cluster));
+        let revoked_key_count = self.transport.get_revoked_key_count() as u64;
+        health.add_findings(self.gateways.diagnose_gateways(cluster, revoked_key_count));
         let seconds = self.transport.get_certificate_seconds();
         health.add_findings(seconds.and_then(|it| diagnose_certificate(it, "the broker's")));
         health

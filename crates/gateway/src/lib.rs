@@ -83,6 +83,12 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
         address: address.to_string(),
         ..GatewayReport::default()
     };
+    let (brokers, catalog) = (
+        settings.brokers.clone(),
+        client.get_catalog_client().clone(),
+    );
+    let exchanges = walbroker_service::exchange_revocations(transport.clone(), brokers, catalog);
+    let _exchange_task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(exchanges));
     let send_reports =
         |broker| reports::send_reports(broker, report.clone(), metrics.clone(), context.clone());
     let reporters = JoinSet::from_iter(settings.brokers.into_iter().map(send_reports));

@@ -29,6 +29,7 @@ pub(crate) async fn send_reports(
     while let Some(current) = channel.take().or_else(connect) {
         report.timeline_count = metrics.open_timelines.get() as u64;
         report.certificate_seconds = transport.get_certificate_seconds();
+        report.revoked_key_count = transport.get_revoked_key_count() as u64;
         report.is_stopping = context.shutdown.is_cancelled();
         let mut client = GatewayRegistryClient::new(current.clone());
         // A connection to a machine that has lost power would hang for minutes.

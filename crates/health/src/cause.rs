@@ -79,8 +79,8 @@ define_causes! {
     "a committed segment has waited over 30 s for its upload",
     "Check the object store's errors and bandwidth. `walbroker timeline top --by upload-lag` lists the timelines.";
     CertificateExpired, "certificate_expired", Critical,
-    "a TLS certificate has expired, so new connections fail",
-    "Issue a new one with `walbroker certs create --renew`, and restart the process.";
+    "a TLS certificate has expired, so its connections fail",
+    "Issue a new one with `walbroker certs create --renew`, and copy its cert.pem to the process.";
     Unreachable, "unreachable", Critical,
     "the node runs, but other nodes cannot reach it at its catalog address",
     "Check the firewall and the route, or restart the node with a correct advertise address.";
@@ -146,7 +146,10 @@ define_causes! {
     "Check the page server's access to the object store.";
     CertificateExpiring, "certificate_expiring", Degraded,
     "a TLS certificate expires within 30 days",
-    "Issue a new one with `walbroker certs create --renew`, and restart the process.";
+    "Issue a new one with `walbroker certs create --renew`, and copy its cert.pem to the process.";
+    RevocationMissing, "revocation_missing", Degraded,
+    "a node still accepts a revoked key",
+    "If this lasts, upgrade the node, or check that it reaches a broker or a log node.";
     NotReporting, "not_reporting", Unknown,
     "the node's health is unknown, because its report is missing",
     "If this lasts, check the node's broker setting and its route to the broker.";

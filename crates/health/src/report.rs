@@ -32,6 +32,7 @@ pub struct NodeReport {
     /// The cluster's, if the node's catalog holds every timeline.
     pub timeline_count: Option<u64>,
     pub replica_count: u64,
+    pub revoked_key_count: u64,
     pub findings: Vec<Finding>,
     /// Those of the timelines that the receiver has asked about, and a bounded sample of the rest.
     pub timeline_findings: Vec<TimelineFinding>,

@@ -52,7 +52,8 @@ impl NodeName {
         }
     }
 
-    pub(super) fn to_identity(self) -> Identity {
+    /// Returns the identity of the node's certificate.
+    pub fn to_identity(self) -> Identity {
         match self {
             Self::Broker(_) => Identity::Broker,
             Self::LogNode(id) => Identity::LogNode(id),

@@ -133,6 +133,7 @@ async fn run_incarnation(
     context: &ServiceContext,
     metrics: &Arc<Metrics>,
 ) -> anyhow::Result<()> {
+    (context.transport).keep_revocations_in(&settings.data_directory);
     let listener = context
         .transport
         .bind_listener(settings.node.listen)

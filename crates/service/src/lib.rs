@@ -21,6 +21,7 @@ mod metrics;
 mod node_server;
 mod profile;
 mod registration;
+mod revocations;
 mod settings;
 mod shutdown;
 mod store_guard;
@@ -43,6 +44,7 @@ pub use node_server::NodeServer;
 pub use profile::{
     DEFAULT_CLUSTER_DIRECTORY, ORIGIN_FILE_NAME, PROFILE_FILE_NAME, Profile, ProfileOrigin,
 };
+pub use revocations::exchange_revocations;
 pub use settings::{FleetSettings, NodeSettings, parse_address};
 pub use shutdown::listen_for_shutdown;
 pub use store_guard::{LocalHistory, ObjectVerifier, StoreGuard};

@@ -21,6 +21,8 @@ pub(crate) enum Command {
     /// The identities always include admin and broker. Run it again on the same directory to add
     /// identities: existing certificates are kept.
     Create(CreateArguments),
+    /// Make every node refuse the keys of some certificates, also on open connections
+    Revoke(Box<super::certs_revocation::Arguments>),
 }
 
 #[derive(clap::Args)]
@@ -48,6 +50,9 @@ pub(crate) struct CreateArguments {
     /// Reissue the certificates of the named ids, or without ids those of admin and broker. A new authority also replaces their keys
     #[arg(long)]
     renew: bool,
+    /// Like --renew, but with new keys. Each previous certificate stays as replaced-cert.pem, for `certs revoke`
+    #[arg(long)]
+    rekey: bool,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -59,7 +64,15 @@ struct CertificateSummary {
     tls_directory: PathBuf,
 }
 
-pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result<()> {
+pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Create(arguments) => create_certificates(arguments),
+        Command::Revoke(arguments) => super::certs_revocation::run_command(*arguments).await,
+    }
+}
+
+fn create_certificates(mut arguments: CreateArguments) -> anyhow::Result<()> {
+    arguments.renew |= arguments.rekey;
     let mut identities = BTreeSet::new();
     let iter_ids = |ranges: Vec<RangeInclusive<u32>>| ranges.into_iter().flatten();
     identities.extend(iter_ids(arguments.log_nodes).map(|id| Identity::LogNode(NodeId(id))));
@@ -68,10 +81,12 @@ pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result
     identities.extend(iter_ids(arguments.writers).map(|id| Identity::Writer(TenantId(id))));
     identities.extend(arguments.consumers);
     let implicit_identities = BTreeSet::from([Identity::Admin, Identity::Broker]);
-    let renewed_identities = match arguments.renew {
-        true if identities.is_empty() => implicit_identities.clone(),
-        true => identities.clone(),
-        false => BTreeSet::new(),
+    let renewed_identities = if !arguments.renew {
+        BTreeSet::new()
+    } else if identities.is_empty() {
+        implicit_identities.clone()
+    } else {
+        identities.clone()
     };
     let has_ids = !identities.is_empty();
     identities.extend(implicit_identities);
@@ -96,13 +111,14 @@ pub(crate) fn run_command(Command::Create(arguments): Command) -> anyhow::Result
         let issue_certificate = || authority.issue_certificate(identity, arguments.validity);
         let (action, tls_directory) = match authority.find_certificate(identity) {
             None => ("created", issue_certificate()?),
-            Some(_) if renewed_identities.contains(&identity) => {
-                match authority.has_signed(identity) {
-                    true => ("renewed", issue_certificate()?),
-                    false => ("rekeyed", issue_certificate()?),
-                }
+            Some(tls_directory) if !renewed_identities.contains(&identity) => {
+                ("kept", tls_directory)
             }
-            Some(tls_directory) => ("kept", tls_directory),
+            Some(_) if arguments.rekey || !authority.has_signed(identity) => (
+                "rekeyed",
+                authority.replace_key(identity, arguments.validity)?,
+            ),
+            Some(_) => ("renewed", issue_certificate()?),
         };
         summaries.push(CertificateSummary {
             identity: identity.to_string(),

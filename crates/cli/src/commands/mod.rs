@@ -3,6 +3,7 @@
 #[cfg(feature = "harness")]
 mod bench;
 mod certs;
+mod certs_revocation;
 #[cfg(feature = "harness")]
 mod check;
 mod cluster;
@@ -51,7 +52,7 @@ pub(crate) enum Command {
     /// Store and restore the WAL of a PostgreSQL server
     #[command(subcommand)]
     Postgres(Box<postgres::Command>),
-    /// Create certificates for mutual TLS
+    /// Create or revoke certificates for mutual TLS
     #[command(subcommand)]
     Certs(certs::Command),
     /// List, drain and remove log nodes and page servers
@@ -95,7 +96,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Timeline(command) => run_client(timeline::run_command(command)),
         Command::Page(command) => run_client(page::run_command(command)),
         Command::Postgres(command) => postgres::run_command(*command),
-        Command::Certs(command) => certs::run_command(command),
+        Command::Certs(command) => run_client(certs::run_command(command)),
         Command::Node(command) => run_client(fleet::run_node_command(command)),
         Command::Store(command) => run_client(store::run_command(command)),
         Command::Rebalance(arguments) => run_client(fleet::run_rebalance(arguments)),

@@ -16,6 +16,7 @@ use super::Identity;
 use super::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 
 const AUTHORITY_DIRECTORY: &str = "authority";
+const REPLACED_CERTIFICATE_FILE: &str = "replaced-cert.pem";
 const AUTHORITY_VALIDITY: Duration = Duration::from_hours(20 * 366 * 24);
 
 /// Certificates are backdated by this much, for machines whose clocks are behind.
@@ -110,6 +111,21 @@ impl CertificateAuthority {
         verify_signature().is_some()
     }
 
+    /// Like [`Self::issue_certificate`], but with a new key. The previous certificate stays in the
+    /// directory, for its revocation.
+    pub fn replace_key(
+        &self,
+        identity: Identity,
+        validity: Duration,
+    ) -> Result<PathBuf, AuthorityError> {
+        let files = KeyDirectory(self.directory.join(identity.to_string()));
+        files.write_file(
+            REPLACED_CERTIFICATE_FILE,
+            &files.read_file(CERTIFICATE_FILE)?,
+        )?;
+        self.write_certificate(identity, validity, false)
+    }
+
     /// Creates or renews the certificate of `identity`, and returns its TLS directory. A renewal by
     /// the same authority keeps the key, so that the directory is consistent at every moment. Another
     /// authority replaces the key, which may have leaked.
@@ -117,6 +133,15 @@ impl CertificateAuthority {
         &self,
         identity: Identity,
         validity: Duration,
+    ) -> Result<PathBuf, AuthorityError> {
+        self.write_certificate(identity, validity, self.has_signed(identity))
+    }
+
+    fn write_certificate(
+        &self,
+        identity: Identity,
+        validity: Duration,
+        keeps_key: bool,
     ) -> Result<PathBuf, AuthorityError> {
         if validity > AUTHORITY_VALIDITY {
             return Err(AuthorityError::InvalidValidity(validity));
@@ -138,9 +163,10 @@ impl CertificateAuthority {
             ExtendedKeyUsagePurpose::ClientAuth,
             ExtendedKeyUsagePurpose::ServerAuth,
         ];
-        let key = match self.has_signed(identity) {
-            true => files.load_or_create_key()?,
-            false => files.create_key()?,
+        let key = if keeps_key {
+            files.load_or_create_key()?
+        } else {
+            files.create_key()?
         };
         let certificate = files.check_result(parameters.signed_by(&key, &self.issuer))?;
         // During a rotation, the file lists a second authority.

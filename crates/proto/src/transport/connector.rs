@@ -9,7 +9,6 @@ use hyper_util::rt::TokioIo;
 use rustls_pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
-use tokio_util::either::Either;
 use tonic::transport::Uri;
 use tower::{Service, service_fn};
 
@@ -34,13 +33,13 @@ impl Transport {
         server: Option<String>,
     ) -> impl Service<Uri, Response = TokioIo<Handshake>, Error = BoxError, Future = Connecting> + use<>
     {
-        let credentials = self.credentials.clone();
+        let transport = self.clone();
         service_fn(move |uri| -> Connecting {
-            let (credentials, server) = (credentials.clone(), server.clone());
+            let (transport, server) = (transport.clone(), server.clone());
             Box::pin(async move {
                 let stream = connect_tcp(uri).await?;
-                let Some(credentials) = credentials else {
-                    return Ok(TokioIo::new(Either::Left(stream)));
+                let Some(credentials) = &transport.credentials else {
+                    return Ok(TokioIo::new(Handshake::from_plaintext(stream)));
                 };
                 let config = credentials
                     .reload_files()
@@ -51,7 +50,8 @@ impl Transport {
                 let stream = tokio::time::timeout(CONNECT_TIMEOUT, handshake)
                     .await
                     .map_err(|_| "the TLS handshake timed out")??;
-                Ok(TokioIo::new(Either::Right(Box::new(stream.into()))))
+                let check = transport.check_peer(stream.get_ref().1.peer_certificates())?;
+                Ok(TokioIo::new(Handshake::from_tls(stream, Some(check))))
             })
         })
     }

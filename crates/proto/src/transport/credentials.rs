@@ -9,15 +9,18 @@ use rustls::ClientConfig;
 use rustls::client::Resumption;
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
-use tonic::transport::{Certificate, Server, ServerTlsConfig};
 
 use super::socket_configs::SocketConfigs;
 use super::verifier::NodeVerifier;
-use super::{CONNECT_TIMEOUT, Identity, TransportError};
+use super::{Identity, REVOCATION_FILE, TransportError};
 
 pub(super) const AUTHORITY_FILE: &str = "ca.pem";
 pub(super) const CERTIFICATE_FILE: &str = "cert.pem";
 pub(super) const KEY_FILE: &str = "key.pem";
+
+/// A handshake accepts a certificate throughout its last second.
+#[cfg(feature = "server")]
+const EXPIRY_ROUNDING: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// The contents of the certificate, authority and key files.
 type TlsFiles = [Vec<u8>; 3];
@@ -30,8 +33,7 @@ pub(super) struct Credentials {
     pub(super) expiry_unix_seconds: Option<i64>,
     pub(super) socket_configs: SocketConfigs,
     chain: Vec<CertificateDer<'static>>,
-    authority: Certificate,
-    certified_key: tonic::transport::Identity,
+    authority: Vec<u8>,
     directory: PathBuf,
     files: TlsFiles,
     /// The last usable files that have replaced these.
@@ -43,7 +45,7 @@ impl Credentials {
         Self::parse(directory, read_files(directory)?)
     }
 
-    /// Returns the credentials for an outgoing connection, so that a client needs no restart for a
+    /// Returns the credentials for a new connection, so that no process needs a restart for a
     /// rotation. Files that are unusable, as while they are copied, or of another identity are ignored.
     pub(super) fn reload_files(self: &Arc<Self>) -> Arc<Self> {
         let mut replacement = self.replacement.lock();
@@ -70,36 +72,47 @@ impl Credentials {
             directory: directory.to_owned(),
             source,
         };
-        let credentials = Self {
+        Ok(Self {
             socket_configs: SocketConfigs::new(&authority, &chain, &key).map_err(build_error)?,
             identity,
             #[cfg(feature = "server")]
             expiry_unix_seconds: find_expiry(&chain, &authority),
             chain,
-            authority: Certificate::from_pem(authority),
-            certified_key: tonic::transport::Identity::from_pem(certificate, key),
+            authority,
             directory: directory.to_owned(),
             files,
             replacement: Mutex::default(),
-        };
-        // Reports an unusable key or authority at startup instead of at the first connection.
-        Server::builder()
-            .tls_config(credentials.build_server_config())
-            .map_err(|source| build_error(source.into()))?;
-        Ok(credentials)
+        })
     }
 
-    pub(super) fn build_server_config(&self) -> ServerTlsConfig {
-        ServerTlsConfig::new()
-            .identity(self.certified_key.clone())
-            .client_ca_root(self.authority.clone())
-            .timeout(CONNECT_TIMEOUT)
+    pub(super) fn get_revocation_path(&self) -> PathBuf {
+        self.directory.join(REVOCATION_FILE)
+    }
+
+    /// Returns when a connection between this server and a client with `chain` must end.
+    #[cfg(feature = "server")]
+    pub(super) fn find_expiry_time(
+        &self,
+        chain: &[CertificateDer<'_>],
+    ) -> Option<std::time::SystemTime> {
+        let expiries = [find_expiry(chain, b""), self.expiry_unix_seconds];
+        let seconds = expiries.into_iter().flatten().min()?.try_into().ok()?;
+        Some(std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds) + EXPIRY_ROUNDING)
+    }
+
+    /// A build without listeners parses no validity period.
+    #[cfg(not(feature = "server"))]
+    pub(super) fn find_expiry_time(
+        &self,
+        _: &[CertificateDer<'_>],
+    ) -> Option<std::time::SystemTime> {
+        None
     }
 
     /// Verifies this process's certificate as a client would, which covers its validity period.
     pub(super) fn verify_certificate(&self) -> Result<(), rustls::Error> {
-        let verifier = NodeVerifier::new(self.authority.get_ref())
-            .expect("`load` has validated the authority");
+        let verifier =
+            NodeVerifier::new(&self.authority).expect("`load` has validated the authority");
         verifier.verify_chain(&self.chain, self.identity)
     }
 
@@ -110,8 +123,8 @@ impl Credentials {
         // A resumed connection would not verify that the certificates are still valid.
         config.resumption = Resumption::disabled();
         if accepts_any_node {
-            let verifier = NodeVerifier::new(self.authority.get_ref())
-                .expect("`load` has validated the authority");
+            let verifier =
+                NodeVerifier::new(&self.authority).expect("`load` has validated the authority");
             config
                 .dangerous()
                 .set_certificate_verifier(Arc::new(verifier));

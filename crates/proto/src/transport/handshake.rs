@@ -9,13 +9,12 @@ use futures::future::BoxFuture;
 use rustls_pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsConnector, TlsStream};
 use tokio_util::either::Either;
-use tonic::Status;
 use walbroker_core::NodeId;
 
 use super::connector::connect_tcp;
-use super::{Identity, Socket, Transport, format_error_chain};
+use super::{CheckedStream, Identity, PeerCheck, Socket, Transport, format_error_chain};
 use crate::v1::IdentifyProcessRequest;
 use crate::v1::node_client::NodeClient;
 
@@ -36,7 +35,26 @@ pub const PROXY_DETECTION_DELAY: Duration =
     MAX_QUEUE_DURATION.saturating_add(PREFACE_MARGIN.saturating_mul(2));
 
 /// A connection during its handshake.
-pub(crate) type Handshake = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub(crate) type Handshake = CheckedStream<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
+
+impl Handshake {
+    pub(super) fn from_plaintext(stream: TcpStream) -> Self {
+        Self {
+            stream: Either::Left(stream),
+            check: None,
+        }
+    }
+
+    pub(super) fn from_tls(
+        stream: impl Into<TlsStream<TcpStream>>,
+        check: Option<PeerCheck>,
+    ) -> Self {
+        Self {
+            stream: Either::Right(Box::new(stream.into())),
+            check,
+        }
+    }
+}
 
 /// Takes the connections that ask for a framed session: see [`super::Routes::accept_framed`].
 #[derive(Clone)]
@@ -92,13 +110,14 @@ impl Transport {
             _ => {}
         }
         let Some(credentials) = &self.credentials else {
-            return Ok(Some(Either::Left(stream)));
+            return Ok(Some(Handshake::from_plaintext(stream)));
         };
         let name = ServerName::try_from(server.to_dns_name()).expect("an identity is a DNS name");
         let connector =
             TlsConnector::from(credentials.reload_files().socket_configs.client.clone());
         let stream = connector.connect(name, stream).await?;
-        Ok(Some(Either::Right(Box::new(stream.into()))))
+        let check = self.check_peer(stream.get_ref().1.peer_certificates())?;
+        Ok(Some(Handshake::from_tls(stream, Some(check))))
     }
 
     /// A proxy that awaits the rest of an HTTP request is as silent as a paused node. It differs
@@ -117,19 +136,28 @@ impl Transport {
     pub(crate) async fn accept_framed(
         &self,
         mut stream: TcpStream,
-    ) -> io::Result<(Handshake, Result<Identity, Status>)> {
+    ) -> io::Result<(Handshake, Result<Identity, tonic::Status>)> {
         let (preface, prefaces) = (read_preface(&mut stream).await, self.get_prefaces());
         if !prefaces.contains(&&preface) {
             return Err(io::Error::other("unexpected preface"));
         }
         stream.write_all(&preface).await?;
         let accepted = match &self.credentials {
-            None => (Either::Left(stream), Ok(Identity::Unrestricted)),
+            None => (
+                Handshake::from_plaintext(stream),
+                Ok(Identity::Unrestricted),
+            ),
             Some(credentials) => {
-                let acceptor = TlsAcceptor::from(credentials.socket_configs.server.clone());
+                let credentials = credentials.reload_files();
+                let acceptor =
+                    tokio_rustls::TlsAcceptor::from(credentials.socket_configs.server.clone());
                 let stream = acceptor.accept(stream).await?;
-                let identity = Identity::from_peer_chain(stream.get_ref().1.peer_certificates());
-                (Either::Right(Box::new(stream.into())), identity)
+                let chain = stream.get_ref().1.peer_certificates();
+                let (identity, check) = (
+                    self.identify_client(chain),
+                    self.check_client(&credentials, chain),
+                );
+                (Handshake::from_tls(stream, check), identity)
             }
         };
         let is_session = &preface == prefaces[0];
@@ -160,17 +188,17 @@ pub(super) fn refuse_framed(mut stream: std::net::TcpStream) {
 }
 
 /// Detaches the connection from the runtime.
-pub(crate) fn finish_handshake(handshake: Handshake) -> io::Result<Socket> {
-    match handshake {
-        Either::Left(stream) => Socket::new(stream, None),
+pub(crate) fn finish_handshake(Handshake { stream, check }: Handshake) -> io::Result<Socket> {
+    match stream {
+        Either::Left(stream) => Socket::new(stream, None, check),
         Either::Right(stream) => match *stream {
             TlsStream::Client(stream) => {
                 let (stream, connection) = stream.into_inner();
-                Socket::new(stream, Some(connection.into()))
+                Socket::new(stream, Some(connection.into()), check)
             }
             TlsStream::Server(stream) => {
                 let (stream, connection) = stream.into_inner();
-                Socket::new(stream, Some(connection.into()))
+                Socket::new(stream, Some(connection.into()), check)
             }
         },
     }

@@ -11,7 +11,7 @@ use {futures::FutureExt, tonic::Extensions, walbroker_core::flow::MemoryOwner};
 
 use super::Transport;
 #[cfg(feature = "server")]
-use super::call_memory::ConnectionMemory;
+use super::call_memory::find_connection;
 
 /// The budget notifies nobody of free memory, so the first waiter of each account polls it.
 pub(super) const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -30,7 +30,7 @@ impl Transport {
     pub async fn admit_response(&self, owner: MemoryOwner, extensions: &Extensions) {
         let reserve_memory = || self.reserve_memory(Account::Responses(owner), 0);
         if reserve_memory().now_or_never().is_none() {
-            match extensions.get::<Arc<ConnectionMemory>>() {
+            match find_connection(extensions) {
                 Some(connection) => Box::pin(connection.admit_response(reserve_memory())).await,
                 None => drop(reserve_memory().await),
             }

@@ -15,6 +15,10 @@ mod identity;
 mod memory_queue;
 #[cfg(feature = "server")]
 pub(crate) mod message_stream;
+mod peer_check;
+#[cfg(feature = "server")]
+mod revocation_exchange;
+mod revocation_list;
 #[cfg(feature = "server")]
 mod routes;
 #[cfg(feature = "server")]
@@ -47,6 +51,8 @@ pub use identity::{GATEWAY_DNS_NAME, Identity, ParseIdentityError};
 pub use memory_queue::MemoryQueue;
 #[cfg(feature = "server")]
 pub use message_stream::{SessionRequests, create_stream_response};
+pub use peer_check::{CheckedStream, PeerCheck};
+pub use revocation_list::{KeyHash, REVOCATION_FILE};
 #[cfg(feature = "server")]
 pub use routes::{DeferredRoutes, GrpcService, Routes};
 pub use socket::Socket;
@@ -101,6 +107,10 @@ pub enum TransportError {
         "clients would reject cert.pem in tls_directory: it must be valid now and be issued by ca.pem"
     )]
     InvalidCertificate(#[source] rustls::Error),
+    #[error("line {line_number} of {} is not a key's hash: expected 64 hexadecimal digits", path.display())]
+    InvalidRevocation { path: PathBuf, line_number: usize },
+    #[error("at most {} keys can be revoked", revocation_list::MAX_KEY_COUNT)]
+    TooManyRevocations,
     #[error("invalid address {0:?}: expected HOST:PORT")]
     InvalidAddress(String),
     #[error("cannot connect to {server} at {address}")]
@@ -133,6 +143,9 @@ pub enum TransportError {
 #[derive(Clone, Default)]
 pub struct Transport {
     credentials: Option<Arc<Credentials>>,
+    revocations: Arc<revocation_list::RevocationList>,
+    #[cfg(feature = "server")]
+    saved_revocations: Arc<parking_lot::Mutex<revocation_exchange::SavedRevocations>>,
     allow_insecure: bool,
     memory: MemoryQueue,
     pub(crate) tenant_connections: Arc<tenant_connections::TenantConnections>,
@@ -159,7 +172,12 @@ impl Transport {
             .as_deref()
             .map(Credentials::load)
             .transpose()?;
+        let revocations = revocation_list::RevocationList::default();
+        if let Some(credentials) = &credentials {
+            revocations.load_file(&credentials.get_revocation_path())?;
+        }
         Ok(Self {
+            revocations: revocations.into(),
             credentials: credentials.map(Arc::new),
             allow_insecure: settings.allow_insecure,
             ..Self::default()
@@ -182,7 +200,13 @@ impl Transport {
     #[cfg(feature = "server")]
     pub fn get_certificate_seconds(&self) -> Option<i64> {
         let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Some(self.credentials.as_ref()?.expiry_unix_seconds? - now.as_secs() as i64)
+        Some(
+            self.credentials
+                .as_ref()?
+                .reload_files()
+                .expiry_unix_seconds?
+                - now.as_secs() as i64,
+        )
     }
 
     /// Refuses to start a node with an invalid or foreign certificate. No client would accept it, yet

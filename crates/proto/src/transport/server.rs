@@ -12,7 +12,11 @@ use futures::{StreamExt, future, stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{Sleep, sleep};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use tokio_util::sync::{CancellationToken, DropGuard, WaitForCancellationFutureOwned};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::Server;
 use tonic::transport::server::{Connected, TlsConnectInfo};
 use tonic::{Extensions, Request, Status};
@@ -23,9 +27,11 @@ use super::handshake::PREFACE_START;
 use super::handshake_queue::{HandshakePool, HandshakeQueue};
 use super::memory_queue::MEMORY_POLL_INTERVAL;
 use super::{
-    CONNECTION_WINDOW_BYTES, Identity, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES,
-    MAX_STREAM_COUNT, Routes, STREAM_WINDOW_BYTES, Transport, TransportError, accept_connection,
+    CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, CheckedStream, Identity, KEEPALIVE_INTERVAL,
+    KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, MAX_STREAM_COUNT, Routes, STREAM_WINDOW_BYTES, Transport,
+    TransportError, accept_connection,
 };
+use crate::v1::revocations_server::RevocationsServer;
 
 /// A whole fleet reconnects at once after a restart, and a dropped SYN costs a second.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -57,7 +63,7 @@ impl Transport {
         routes: Routes,
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), TransportError> {
-        let mut server = Server::builder()
+        let server = Server::builder()
             .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
             .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -67,11 +73,6 @@ impl Transport {
             // dispatched them. A client cancels all of its requests to a shard that moves.
             .http2_max_pending_accept_reset_streams(Some(MAX_STREAM_COUNT as usize))
             .max_frame_size(MAX_FRAME_BYTES);
-        if let Some(credentials) = &self.credentials {
-            server = server
-                .tls_config(credentials.build_server_config())
-                .map_err(TransportError::Serve)?;
-        }
         let (draining, closed) = (CancellationToken::new(), CancellationToken::new());
         let _close_on_drop = closed.clone().drop_guard();
         let streams = stream::unfold(listener, |listener| async move {
@@ -83,13 +84,36 @@ impl Transport {
             .map(|stream| route_connection(stream, framed.as_ref(), &queue))
             .buffer_unordered(usize::MAX)
             .filter_map(future::ready)
-            .map(|stream| io::Result::Ok(Connection::new(stream, self, closed.child_token())));
-        let (transport, services) = (self.clone(), routes.into_services().prepare());
+            .map(|stream| Connection::new(stream, self, closed.child_token()));
+        let authorizer = self.clone();
+        let revocations =
+            InterceptedService::new(RevocationsServer::new(self.clone()), move |request| {
+                authorizer.authorize_revocation(request)
+            });
+        let (transport, services) = (
+            self.clone(),
+            routes.into_services().add_service(revocations).prepare(),
+        );
         let service = tower::service_fn(move |request| {
             serve_call(transport.clone(), services.clone(), request)
         });
-        let serving =
-            server.serve_with_incoming_shutdown(service, connections, draining.cancelled());
+        let serving = async {
+            if self.credentials.is_none() {
+                let connections = connections.map(io::Result::Ok);
+                return server
+                    .serve_with_incoming_shutdown(service, connections, draining.cancelled())
+                    .await;
+            }
+            let connections = connections
+                .map(|connection| {
+                    AbortOnDropHandle::new(tokio::spawn(self.clone().accept_tls(connection)))
+                })
+                .buffer_unordered(usize::MAX)
+                .filter_map(|result| future::ready(result.ok().flatten().map(io::Result::Ok)));
+            server
+                .serve_with_incoming_shutdown(service, connections, draining.cancelled())
+                .await
+        };
         let timeout = async {
             shutdown.await;
             draining.cancel();
@@ -98,7 +122,21 @@ impl Transport {
         tokio::select! {
             result = serving => result.map_err(TransportError::Serve),
             () = timeout => Ok(()),
+            () = self.reload_revocations() => Ok(()),
         }
+    }
+
+    /// Unlike `tonic`, it uses the current TLS files for each connection.
+    async fn accept_tls(
+        self,
+        connection: Connection,
+    ) -> Option<CheckedStream<TlsStream<Connection>>> {
+        let credentials = self.credentials.as_ref()?.reload_files();
+        let acceptor = TlsAcceptor::from(credentials.socket_configs.grpc_server.clone());
+        let handshake = tokio::time::timeout(CONNECT_TIMEOUT, acceptor.accept(connection));
+        let stream = handshake.await.ok()?.ok()?;
+        let check = self.check_client(&credentials, stream.get_ref().1.peer_certificates());
+        Some(CheckedStream { stream, check })
     }
 
     /// Returns the authenticated sender of a request that [`Self::serve_routes`] received.
@@ -112,7 +150,7 @@ impl Transport {
         }
         let connection = extensions.get::<TlsConnectInfo<Arc<ConnectionMemory>>>();
         let chain = connection.and_then(TlsConnectInfo::peer_certs);
-        Identity::from_peer_chain(chain.as_deref().map(Vec::as_slice))
+        self.identify_client(chain.as_deref().map(Vec::as_slice))
     }
 }
 

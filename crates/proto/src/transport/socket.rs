@@ -7,6 +7,7 @@ use std::os::fd::{AsRawFd, RawFd};
 
 use bytes::{Buf, Bytes};
 
+use super::PeerCheck;
 use super::tenant_connections::ConnectionPermit;
 
 const MAX_WRITE_SLICE_COUNT: usize = 64;
@@ -16,6 +17,7 @@ const MAX_WRITE_SLICE_COUNT: usize = 64;
 pub struct Socket {
     stream: TcpStream,
     tls: Option<Box<rustls::Connection>>,
+    check: Option<PeerCheck>,
     /// Present in a server.
     pub(crate) permit: Option<ConnectionPermit>,
 }
@@ -24,6 +26,7 @@ impl Socket {
     pub(super) fn new(
         stream: tokio::net::TcpStream,
         tls: Option<rustls::Connection>,
+        check: Option<PeerCheck>,
     ) -> io::Result<Self> {
         let mut tls = tls.map(Box::new);
         // `write_chunks` encrypts only what it is about to send.
@@ -38,6 +41,7 @@ impl Socket {
         Ok(Self {
             stream,
             tls,
+            check,
             permit: None,
         })
     }
@@ -50,6 +54,7 @@ impl Socket {
         input: &mut Vec<u8>,
         missing_bytes: usize,
     ) -> io::Result<bool> {
+        self.require_valid_peer()?;
         let frame_bytes = input.len() + missing_bytes;
         if self.tls.is_none() && missing_bytes > 0 && frame_bytes >= scratch.len() / 4 {
             // The rest of a large frame goes straight to its final buffer.
@@ -78,11 +83,16 @@ impl Socket {
     /// Removes from `chunks` what the connection accepts. Returns false if it must be called again
     /// once the socket is writable.
     pub(crate) fn write_chunks(&mut self, chunks: &mut VecDeque<Bytes>) -> io::Result<bool> {
+        self.require_valid_peer()?;
         let result = match &mut self.tls {
             None => write_plaintext(&mut self.stream, chunks),
             Some(connection) => write_ciphertext(connection, &mut self.stream, chunks),
         };
         Ok(ignore_would_block(result)?.is_some())
+    }
+
+    fn require_valid_peer(&mut self) -> io::Result<()> {
+        self.check.as_mut().map_or(Ok(()), PeerCheck::require_valid)
     }
 }
 

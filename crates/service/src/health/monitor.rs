@@ -94,6 +94,12 @@ impl HealthMonitor {
             tasks.spawn(monitor.clone().send_reports(address.clone()));
         }
         tasks.spawn(monitor.clone().probe_nodes());
+        let (transport, brokers) = (monitor.transport.clone(), settings.brokers.clone());
+        tasks.spawn(crate::exchange_revocations(
+            transport,
+            brokers,
+            monitor.catalog.clone(),
+        ));
         tasks.spawn(probe_store(monitor.node, monitor.catalog.clone()));
         (NodeHealthServer::new(monitor), receiver, tasks)
     }
@@ -103,6 +109,7 @@ impl HealthMonitor {
         NodeReport {
             process: self.process,
             findings: self.health.get_findings(),
+            revoked_key_count: self.transport.get_revoked_key_count() as u64,
             ..NodeReport::new(self.node, &self.catalog.get_catalog())
         }
     }

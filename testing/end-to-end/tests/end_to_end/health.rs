@@ -297,7 +297,7 @@ async fn certificate_is_named_before_and_after_it_expires() {
     (fixture.wait_for_finding(Cause::CertificateExpiring, Some(1))).await;
     faults.set_clock_offset_ms(2 * validity.as_millis() as i64);
     (fixture.wait_for_finding(Cause::CertificateExpired, Some(1))).await;
-    fixture.wait_for_finding(Cause::Unreachable, Some(1)).await;
+    fixture.wait_for_finding(Cause::NodeDown, Some(1)).await;
 }
 
 #[tokio::test]

@@ -20,14 +20,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::{Request, Response};
+use tonic::transport::server::TlsConnectInfo;
+use tonic::{Code, Extensions, Status};
 use tower::ServiceExt;
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner, Reservation};
 
 pub(super) use self::connection::ConnectionMemory;
-use super::{Transport, message_stream};
+use super::{Identity, Transport, message_stream};
 use crate::log::STALL_TIMEOUT;
 
 /// A stall takes this many consecutive checks, so that a pause of this process is not one.
@@ -40,7 +41,7 @@ const CALL_BYTES: usize = 8 << 10;
 const REFLECTION_CALL_BYTES: usize = 128 << 10;
 
 /// The paths by which a node is recognized without TLS. A full account must not cut it off.
-const NODE_PATH_PREFIXES: [&str; 7] = [
+const NODE_PATH_PREFIXES: [&str; 8] = [
     "/walbroker.v1.Broker/Session",
     "/walbroker.v1.CatalogRelay/",
     "/walbroker.v1.FleetHealth/ReportHealth",
@@ -48,6 +49,7 @@ const NODE_PATH_PREFIXES: [&str; 7] = [
     "/walbroker.v1.ObjectVerification/",
     "/walbroker.v1.Pages/CheckpointShard",
     "/walbroker.v1.Pages/ProbeServer",
+    "/walbroker.v1.Revocations/",
 ];
 
 /// What the two bodies of a client's call share.
@@ -97,7 +99,13 @@ pub(super) async fn serve_call(
     services: tonic::service::Routes,
     mut request: Request<Body>,
 ) -> Result<Response<Body>, Infallible> {
-    let call = identify_call(transport, &request);
+    let identity = match transport.identify_sender(request.extensions()) {
+        // A certificate without an identity may still call health checks and reflection.
+        Err(status) if status.code() == Code::Unauthenticated => None,
+        Err(status) => return Ok(status.into_http()),
+        Ok(identity) => Some(identity),
+    };
+    let call = identify_call(transport, identity, &request);
     let mut call_memory = None;
     if let Some(call) = &call {
         call_memory = match call.admit_call(request.uri().path()) {
@@ -119,11 +127,18 @@ pub(super) async fn serve_call(
 }
 
 /// Returns `None` for a call on the connection of a node.
-fn identify_call(transport: Transport, request: &Request<Body>) -> Option<Arc<Call>> {
-    let connection = (request.extensions().get::<Arc<ConnectionMemory>>())
+pub(super) fn find_connection(extensions: &Extensions) -> Option<&Arc<ConnectionMemory>> {
+    let tls_connection = extensions.get::<TlsConnectInfo<_>>();
+    (tls_connection.map(TlsConnectInfo::get_ref)).or(extensions.get())
+}
+
+fn identify_call(
+    transport: Transport,
+    identity: Option<Identity>,
+    request: &Request<Body>,
+) -> Option<Arc<Call>> {
+    let connection = find_connection(request.extensions())
         .expect("tonic adds the connection's information to each request");
-    // A certificate without an identity may still call health checks and reflection.
-    let identity = transport.identify_sender(request.extensions()).ok();
     let known_owner = identity.map(MemoryOwner::from);
     let owner = known_owner.unwrap_or(MemoryOwner::Operator);
     let has_prefix = |prefix: &&str| request.uri().path().starts_with(prefix);

@@ -1,0 +1,100 @@
+//! `walbroker certs revoke`
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+use walbroker_catalog::{NodeSpec, NodeState};
+use walbroker_client::ClientSettings;
+use walbroker_proto::{Identity, KeyHash, REVOCATION_FILE, Transport, format_error_chain};
+
+use crate::catalog::open_catalog_as_administrator;
+use crate::output::write_output;
+
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Stays below the usual limit of 1,024 open files.
+const MAX_PARALLEL_EXCHANGES: usize = 256;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// A certificate's PEM file, or its TLS directory
+    #[arg(required = true, value_name = "CERTIFICATE")]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    client: ClientSettings,
+}
+
+pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let own_directory = (arguments.client.transport.tls_directory.as_ref())
+        .context("revocation needs the administrator's --tls-directory")?;
+    let (own_key, _) = KeyHash::read_certificate(own_directory)?;
+    let certificates = arguments
+        .paths
+        .iter()
+        .map(|path| KeyHash::read_certificate(path));
+    let certificates = certificates.collect::<Result<Vec<_>, _>>()?;
+    let keys = Vec::from_iter(certificates.iter().map(|(key, _)| *key));
+    ensure!(
+        !keys.contains(&own_key),
+        "this command uses the key that it would revoke: run `walbroker certs create --rekey` first, and revoke replaced-cert.pem"
+    );
+    let catalog = open_catalog_as_administrator(&arguments.client)
+        .await?
+        .get_catalog();
+    let transport = Transport::new(&arguments.client.transport)?;
+    transport.revoke_keys(&keys)?;
+    let nodes = Vec::from_iter(
+        catalog
+            .iter_nodes()
+            .filter(|spec| spec.state != NodeState::Removed),
+    );
+    let results: Vec<_> = stream::iter(&nodes)
+        .map(|spec| send_revocations(&transport, spec))
+        .buffered(MAX_PARALLEL_EXCHANGES)
+        .collect()
+        .await;
+    let mut text = format!("# These lines can be added to any {REVOCATION_FILE}.\n");
+    text.extend(
+        certificates
+            .iter()
+            .map(|(key, identity)| format!("{key} # {identity}\n")),
+    );
+    write_output(text.as_bytes())?;
+    let is_revoked_node = |spec: &NodeSpec| {
+        let identity = Identity::from_node(spec.role, spec.id);
+        certificates
+            .iter()
+            .any(|certificate| certificate.1 == identity)
+    };
+    let failures = nodes.iter().zip(&results).filter_map(|(spec, result)| {
+        let error = result.as_ref().err()?;
+        let is_expected = is_revoked_node(spec) && error.contains("is revoked");
+        (!is_expected).then(|| format!("node {} at {}: {error}", spec.id, spec.address))
+    });
+    let failures = Vec::from_iter(failures);
+    let confirmed_count = results.iter().flatten().count();
+    ensure!(
+        failures.is_empty() && confirmed_count > 0,
+        "{confirmed_count} of {} nodes have confirmed the revocation. The others get it from those, or from this command once they answer:\n{}",
+        nodes.len(),
+        failures.join("\n")
+    );
+    eprintln!("{confirmed_count} nodes have confirmed the revocation");
+    Ok(())
+}
+
+async fn send_revocations(transport: &Transport, spec: &NodeSpec) -> Result<(), String> {
+    let identity = Identity::from_node(spec.role, spec.id);
+    let exchange = async {
+        let channel = transport.connect_channel(&spec.address, identity).await;
+        let channel = channel.map_err(|error| format_error_chain(&error))?;
+        (transport.exchange_revocations(channel).await).map_err(|status| match status.code() {
+            tonic::Code::Unimplemented => "its release has no revocation".to_owned(),
+            _ => status.message().to_owned(),
+        })
+    };
+    (timeout(EXCHANGE_TIMEOUT, exchange).await)
+        .unwrap_or_else(|_| Err(format!("no answer within {EXCHANGE_TIMEOUT:?}")))
+}
