@@ -6,7 +6,9 @@ use std::fmt::Debug;
 use prost::Message;
 use walbroker_broker_core::{BrokerMessage, ClientMessage, Participant};
 use walbroker_core::protocol::{Hello, Request, Response};
-use walbroker_proto::log::{BatchItem, Convert, FrameItem, decode_frames, encode_frames};
+use walbroker_proto::log::{
+    BatchItem, Convert, FrameItem, decode_frames, encode_frames, encode_packed_frames,
+};
 use walbroker_proto::v1;
 
 fn check_log_batch<T>(data: &[u8]) -> Option<()>
@@ -24,6 +26,9 @@ fn check_frames<T: FrameItem + Clone + Debug + PartialEq>(data: &[u8]) {
     let (mut items, mut decoded) = (Vec::<T>::new(), Vec::new());
     _ = decode_frames(&mut data.to_vec(), &mut items);
     decode_frames(&mut encode_frames(items.clone()), &mut decoded).unwrap();
+    assert_eq!(items, decoded);
+    decoded.clear();
+    decode_frames(&mut encode_packed_frames(items.clone()), &mut decoded).unwrap();
     assert_eq!(items, decoded);
 }
 

@@ -13,7 +13,7 @@ use walbroker_core::rules::{Digest, Exclusion, GroupStatus};
 use walbroker_core::*;
 use walbroker_proto::log::{
     BatchItem, Convert, FrameItem, MAX_MESSAGE_BYTES, MalformedMessage, decode_frames,
-    encode_frames, take_batch,
+    encode_frames, encode_packed_frames, take_batch,
 };
 use walbroker_proto::v1;
 
@@ -467,12 +467,17 @@ impl TestItem for Response {}
 
 /// The frames arrive in parts of `part_bytes`, as TCP may deliver them.
 fn assert_frames_round_trip<T: TestItem>(items: &[T], part_bytes: usize) {
-    let (mut input, mut decoded) = (Vec::new(), Vec::<T>::new());
-    for part in encode_frames(items.iter().cloned()).chunks(part_bytes) {
-        input.extend(part);
-        decode_frames(&mut input, &mut decoded).unwrap();
+    for frames in [
+        encode_frames(items.to_vec()),
+        encode_packed_frames(items.to_vec()),
+    ] {
+        let (mut input, mut decoded) = (Vec::new(), Vec::<T>::new());
+        for part in frames.chunks(part_bytes) {
+            input.extend(part);
+            decode_frames(&mut input, &mut decoded).unwrap();
+        }
+        assert!(input.is_empty() && decoded == items);
     }
-    assert!(input.is_empty() && decoded == items);
 }
 
 fn assert_round_trip<T: TestItem>(items: Vec<T>) {
@@ -503,10 +508,14 @@ fn decode_corrupted<T: TestItem>(items: Vec<T>, edits: &[(usize, u8)]) {
         encoded
     };
     for item in items {
-        let (mut frames, mut decoded) = (encode_frames([item.clone()]), Vec::<T>::new());
-        frames = corrupt_bytes(frames);
-        _ = decode_frames(&mut frames, &mut decoded);
-        assert_round_trip(decoded);
+        for frames in [
+            encode_frames([item.clone()]),
+            encode_packed_frames([item.clone()]),
+        ] {
+            let mut decoded = Vec::<T>::new();
+            _ = decode_frames(&mut corrupt_bytes(frames), &mut decoded);
+            assert_round_trip(decoded);
+        }
         let encoded = corrupt_bytes(T::encode_batch([item].into_iter()).encode_to_vec());
         if let Ok(Ok(items)) = Message::decode(&encoded[..]).map(T::decode_batch) {
             assert_round_trip(items);
@@ -651,4 +660,24 @@ fn every_variant_is_negotiated_or_known_to_the_first_release() {
         );
         assert!(field_number <= 11 || is_negotiated, "{response:?}");
     }
+}
+
+#[test]
+fn packed_frames_halve_the_header_of_an_append_and_stay_small() {
+    let append = Request {
+        timeline: TimelineId::from(u128::MAX),
+        body: RequestBody::Append(Append {
+            membership_version: MembershipVersion(1),
+            term: Term(20),
+            lsn: Lsn(1 << 30),
+            commit_lsn: Lsn((1 << 30) - 160),
+            data: vec![7; 160].into(),
+        }),
+    };
+    let appends = vec![append; 1000];
+    assert_eq!(encode_frames(appends.clone()).len(), 1000 * (53 + 160));
+    let frames = encode_packed_frames(appends.clone());
+    assert_eq!(frames.len() / 1000, 28 + 160);
+    assert!(u32::from_le_bytes(*frames.first_chunk().unwrap()) < 5000);
+    assert_frames_round_trip(&appends, 1400);
 }

@@ -1,12 +1,14 @@
 //! The encoding of a framed session, which "Framed sessions" in `docs/protocol.md` specifies.
 //!
 //! The three frequent messages have a fixed layout. Every other one is a frame that holds its
-//! `log.proto` message, so a new message needs no change here.
+//! `log.proto` message, so a new message needs no change here. Between ends that support it, small
+//! messages of the three kinds share a packed frame, in which their fields are varints.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 use prost::Message;
+use prost::encoding::{decode_varint, encode_varint};
 use tonic::Status;
 use walbroker_core::protocol::{
     Append, Flushed, Hello, ReplyBody, Request, RequestBody, Response, StreamData,
@@ -14,6 +16,7 @@ use walbroker_core::protocol::{
 use walbroker_core::{Lsn, MembershipVersion, StreamEpoch, Term, TimelineId};
 
 use super::batch::TARGET_BATCH_BYTES;
+use super::session_memory::UNCHARGED_BYTES;
 use super::{Convert, MAX_MESSAGE_BYTES};
 use crate::v1;
 
@@ -28,12 +31,27 @@ const STATUS_KIND: u8 = 1;
 const APPEND_KIND: u8 = 2;
 const FLUSHED_KIND: u8 = 3;
 const DATA_KIND: u8 = 4;
+const PACKED_KIND: u8 = 5;
+
+/// A packed frame ends after this size. With its last message it stays within the input that a
+/// session may buffer without a reservation.
+const PACKED_FRAME_BYTES: usize = 4 << 10;
+const _: () = assert!(PACKED_FRAME_BYTES + MIN_SHARED_BYTES + MAX_HEADER_BYTES < UNCHARGED_BYTES);
+
+/// Sizes the vector for the messages of one read.
+const TYPICAL_MESSAGE_BYTES: usize = 256;
+
+/// The kind, the timeline and six varints.
+const MAX_HEADER_BYTES: usize = 1 + 16 + 6 * 10;
 
 /// Encoded frames that the socket has not accepted yet.
 #[derive(Debug, Default)]
 pub struct FrameWriter {
     pub(super) chunks: VecDeque<Bytes>,
     buffer: BytesMut,
+    is_packing: bool,
+    /// The offset in `buffer` of the packed frame whose length is not yet written.
+    packed_offset: Option<usize>,
 }
 
 impl FrameWriter {
@@ -43,7 +61,9 @@ impl FrameWriter {
         &mut self,
         items: impl Iterator<Item = T>,
         byte_count: usize,
+        is_packing: bool,
     ) {
+        self.is_packing = is_packing;
         self.buffer.reserve(byte_count.min(TARGET_BATCH_BYTES));
         items.for_each(|item| item.encode_frame(self));
         self.split_chunk();
@@ -60,13 +80,22 @@ impl FrameWriter {
         self.split_chunk();
     }
 
+    fn end_packed_frame(&mut self) {
+        if let Some(offset) = self.packed_offset.take() {
+            let length = (self.buffer.len() - offset - LENGTH_BYTES) as u32;
+            self.buffer[offset..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+        }
+    }
+
     fn split_chunk(&mut self) {
+        self.end_packed_frame();
         if !self.buffer.is_empty() {
             self.chunks.push_back(self.buffer.split().freeze());
         }
     }
 
     fn start_frame(&mut self, kind: u8, body_bytes: usize) {
+        self.end_packed_frame();
         self.buffer.put_u32_le(1 + body_bytes as u32);
         self.buffer.put_u8(kind);
     }
@@ -84,8 +113,11 @@ impl FrameWriter {
         fields: [u64; COUNT],
         data: Bytes,
     ) {
-        self.start_frame(kind, 8 * (2 + COUNT) + data.len());
         let id = [timeline.high, timeline.low].map(u64::to_le_bytes);
+        if self.is_packing && data.len() < MIN_SHARED_BYTES {
+            return self.write_packed(kind, id.as_flattened(), fields, &data);
+        }
+        self.start_frame(kind, 8 * (2 + COUNT) + data.len());
         self.buffer.extend_from_slice(id.as_flattened());
         (self.buffer).extend_from_slice(fields.map(u64::to_le_bytes).as_flattened());
         if data.len() < MIN_SHARED_BYTES {
@@ -95,11 +127,48 @@ impl FrameWriter {
             self.chunks.push_back(data);
         }
     }
+
+    #[inline]
+    fn write_packed<const COUNT: usize>(
+        &mut self,
+        kind: u8,
+        id: &[u8],
+        mut fields: [u64; COUNT],
+        data: &[u8],
+    ) {
+        let offset = self.buffer.len();
+        if self
+            .packed_offset
+            .is_none_or(|start| offset - start >= PACKED_FRAME_BYTES)
+        {
+            self.start_frame(PACKED_KIND, 0);
+            self.packed_offset = Some(offset);
+        }
+        let mut header = [0; MAX_HEADER_BYTES];
+        let mut remainder = &mut header[..];
+        remainder.put_u8(kind);
+        remainder.put_slice(id);
+        if kind != FLUSHED_KIND {
+            let difference = fields[COUNT - 1].wrapping_sub(fields[COUNT - 2]) as i64;
+            fields[COUNT - 1] = ((difference << 1) ^ (difference >> 63)) as u64;
+        }
+        for field in fields {
+            encode_varint(field, &mut remainder);
+        }
+        if kind != FLUSHED_KIND {
+            encode_varint(data.len() as u64, &mut remainder);
+        }
+        let header_bytes = MAX_HEADER_BYTES - remainder.len();
+        self.buffer.extend_from_slice(&header[..header_bytes]);
+        self.buffer.extend_from_slice(data);
+    }
 }
 
 /// The unread part of one frame.
 pub struct FrameReader<'a> {
+    /// Of the next message.
     kind: u8,
+    is_packed: bool,
     body: &'a [u8],
     /// Contains `body`.
     buffer: &'a Bytes,
@@ -111,22 +180,41 @@ impl FrameReader<'_> {
         let mut read_field = || self.body.try_get_u64_le().map_err(convert_truncation);
         let (high, low, mut fields) = (read_field()?, read_field()?, [0; COUNT]);
         for field in &mut fields {
-            *field = read_field()?;
+            *field = if self.is_packed {
+                decode_varint(&mut self.body).map_err(build_frame_error)?
+            } else {
+                self.body.try_get_u64_le().map_err(convert_truncation)?
+            };
+        }
+        if self.is_packed && self.kind != FLUSHED_KIND {
+            let zigzag = fields[COUNT - 1];
+            let difference = (zigzag >> 1) ^ (zigzag & 1).wrapping_neg();
+            fields[COUNT - 1] = fields[COUNT - 2].wrapping_add(difference);
         }
         Ok((TimelineId { high, low }, fields))
     }
 
     #[inline]
-    fn into_data(self) -> Bytes {
-        self.buffer.slice_ref(self.body)
+    fn read_data(&mut self) -> Result<Bytes, Status> {
+        let byte_count = if self.is_packed {
+            decode_varint(&mut self.body).map_err(build_frame_error)?
+        } else {
+            self.body.len() as u64
+        };
+        let data = usize::try_from(byte_count)
+            .ok()
+            .and_then(|count| self.body.split_off(..count));
+        let data = data.ok_or_else(|| build_frame_error("it ends within data"))?;
+        Ok(self.buffer.slice_ref(data))
     }
 
     /// Decodes a frame without a fixed layout. A status frame yields its status as the error.
-    fn into_message<Wire: Message + Default, T: Convert<Wire>>(mut self) -> Result<T, Status> {
+    fn read_message<Wire: Message + Default>(&mut self) -> Result<Wire, Status> {
         match self.kind {
-            MESSAGE_KIND => Ok(T::from_wire(
-                Wire::decode(self.into_data()).map_err(build_frame_error)?,
-            )?),
+            kind if self.is_packed => Err(build_frame_error(format_args!(
+                "kind {kind} cannot be packed"
+            ))),
+            MESSAGE_KIND => Wire::decode(self.read_data()?).map_err(build_frame_error),
             STATUS_KIND => {
                 let code = self.body.try_get_u8().map_err(convert_truncation)?;
                 let message = String::from_utf8_lossy(self.body);
@@ -157,16 +245,26 @@ pub trait FrameItem: Sized {
     fn encode_frame(self, writer: &mut FrameWriter);
 
     /// Validates `frame` and returns its message. Log bytes share the receive buffer.
-    fn decode_frame(frame: FrameReader<'_>) -> Result<Self, Status>;
+    fn decode_frame(frame: &mut FrameReader<'_>) -> Result<Self, Status>;
 }
 
 impl FrameItem for Hello {
     fn encode_frame(self, writer: &mut FrameWriter) {
-        writer.write_message(&Convert::<v1::LogHello>::into_wire(self));
+        Convert::<v1::LogHello>::into_wire(self).encode_frame(writer);
     }
 
-    fn decode_frame(frame: FrameReader<'_>) -> Result<Self, Status> {
-        frame.into_message::<v1::LogHello, _>()
+    fn decode_frame(frame: &mut FrameReader<'_>) -> Result<Self, Status> {
+        Ok(Self::from_wire(v1::LogHello::decode_frame(frame)?)?)
+    }
+}
+
+impl FrameItem for v1::LogHello {
+    fn encode_frame(self, writer: &mut FrameWriter) {
+        writer.write_message(&self);
+    }
+
+    fn decode_frame(frame: &mut FrameReader<'_>) -> Result<Self, Status> {
+        frame.read_message()
     }
 }
 
@@ -189,9 +287,9 @@ impl FrameItem for Request {
     }
 
     #[inline]
-    fn decode_frame(mut frame: FrameReader<'_>) -> Result<Self, Status> {
+    fn decode_frame(frame: &mut FrameReader<'_>) -> Result<Self, Status> {
         if frame.kind != APPEND_KIND {
-            return frame.into_message::<v1::LogRequest, _>();
+            return Ok(Self::from_wire(frame.read_message::<v1::LogRequest>()?)?);
         }
         let (timeline, [version, term, lsn, commit_lsn]) = frame.read_fields()?;
         let body = RequestBody::Append(Append {
@@ -199,7 +297,7 @@ impl FrameItem for Request {
             term: Term(term),
             lsn: Lsn(lsn),
             commit_lsn: Lsn(commit_lsn),
-            data: frame.into_data(),
+            data: frame.read_data()?,
         });
         Ok(Self { timeline, body })
     }
@@ -240,7 +338,7 @@ impl FrameItem for Response {
     }
 
     #[inline]
-    fn decode_frame(mut frame: FrameReader<'_>) -> Result<Self, Status> {
+    fn decode_frame(frame: &mut FrameReader<'_>) -> Result<Self, Status> {
         let (timeline, body) = match frame.kind {
             FLUSHED_KIND => {
                 let (timeline, [version, term, flush_lsn]) = frame.read_fields()?;
@@ -258,11 +356,11 @@ impl FrameItem for Response {
                     term: Term(term),
                     lsn: Lsn(lsn),
                     commit_lsn: Lsn(commit_lsn),
-                    data: frame.into_data(),
+                    data: frame.read_data()?,
                 };
                 (timeline, ReplyBody::Data(chunk))
             }
-            _ => return frame.into_message::<v1::LogResponse, _>(),
+            _ => return Ok(Self::from_wire(frame.read_message::<v1::LogResponse>()?)?),
         };
         Ok(Self::Reply { timeline, body })
     }
@@ -270,8 +368,17 @@ impl FrameItem for Response {
 
 /// Returns the frames of `items` as one buffer.
 pub fn encode_frames<T: FrameItem>(items: impl IntoIterator<Item = T>) -> Vec<u8> {
+    encode_items(items, false)
+}
+
+/// Like [`encode_frames`], for a receiver that accepts packed frames.
+pub fn encode_packed_frames<T: FrameItem>(items: impl IntoIterator<Item = T>) -> Vec<u8> {
+    encode_items(items, true)
+}
+
+fn encode_items<T: FrameItem>(items: impl IntoIterator<Item = T>, is_packing: bool) -> Vec<u8> {
     let mut writer = FrameWriter::default();
-    writer.write_items(items.into_iter(), 0);
+    writer.write_items(items.into_iter(), 0, is_packing);
     writer.chunks.make_contiguous().concat()
 }
 
@@ -289,6 +396,15 @@ pub(super) fn read_frame_size(input: &[u8]) -> Result<Option<usize>, Status> {
 
 /// Moves the complete frames of `input` to `items`, up to the first invalid frame or status frame.
 pub fn decode_frames<T: FrameItem>(input: &mut Vec<u8>, items: &mut Vec<T>) -> Result<(), Status> {
+    decode_input(input, items, &mut false)
+}
+
+/// Like [`decode_frames`], and sets `has_packed_frame` if there is one.
+pub(super) fn decode_input<T: FrameItem>(
+    input: &mut Vec<u8>,
+    items: &mut Vec<T>,
+    has_packed_frame: &mut bool,
+) -> Result<(), Status> {
     let (mut end, mut frame_count) = (0, 0);
     let result = loop {
         match read_frame_size(&input[end..]) {
@@ -303,13 +419,23 @@ pub fn decode_frames<T: FrameItem>(input: &mut Vec<u8>, items: &mut Vec<T>) -> R
     let remainder = input[end..].to_vec();
     let buffer = Bytes::from(std::mem::replace(input, remainder));
     let mut frames = &buffer[..end];
-    items.reserve(frame_count);
+    items.reserve(frame_count.max(end / TYPICAL_MESSAGE_BYTES));
     while let Some(size) = read_frame_size(frames)? {
-        items.push(T::decode_frame(FrameReader {
+        let mut frame = FrameReader {
             kind: frames[LENGTH_BYTES],
+            is_packed: frames[LENGTH_BYTES] == PACKED_KIND,
             body: &frames[LENGTH_BYTES + 1..size],
             buffer: &buffer,
-        })?);
+        };
+        if frame.is_packed {
+            *has_packed_frame = true;
+            while let Ok(kind) = frame.body.try_get_u8() {
+                frame.kind = kind;
+                items.push(T::decode_frame(&mut frame)?);
+            }
+        } else {
+            items.push(T::decode_frame(&mut frame)?);
+        }
         frames = &frames[size..];
     }
     result

@@ -17,7 +17,7 @@ mod socket_set;
 pub use batch::{BatchItem, MAX_MESSAGE_BYTES, take_batch};
 pub use client::{ResponseReceiver, open_session};
 pub use convert::{Convert, MalformedMessage};
-pub use frame::{FrameItem, decode_frames, encode_frames};
+pub use frame::{FrameItem, decode_frames, encode_frames, encode_packed_frames};
 pub use opening::{OpenError, open_framed_session};
 pub use queue::{BatchSender, SessionClosed};
 #[cfg(feature = "server")]

@@ -11,8 +11,9 @@ use tonic::Status;
 use walbroker_core::protocol::{Hello, Response};
 
 use super::frame::{FrameItem, FrameWriter, LENGTH_BYTES, read_frame_size};
-use super::{decode_frames, encode_frames};
+use super::{Convert, decode_frames, encode_frames};
 use crate::transport::{Handshake, finish_handshake};
+use crate::v1::LogHello;
 use crate::{Identity, Socket, Transport};
 
 pub(super) const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,6 +45,10 @@ pub async fn open_framed_session(
     let connecting = transport.connect_framed(address, Identity::LogNode(hello.target));
     let stream = connecting.await.map_err(OpenError::Connection)?;
     let mut stream = stream.ok_or(OpenError::Unsupported)?;
+    let hello = LogHello {
+        accepts_packed_frames: true,
+        ..hello.into_wire()
+    };
     stream.write_all(&encode_frames([hello])).await?;
     stream.flush().await?;
     let response = read_item(&mut stream).await?;
@@ -65,12 +70,14 @@ pub(super) async fn accept_framed_session(
     let (mut stream, identity) = accepted.map_err(io::Error::from)??;
     let hello = (timeout_at(deadline, read_item(&mut stream)).await)
         .unwrap_or_else(|_| Err(create_hello_timeout_status().into()));
-    let hello = hello.and_then(|hello: Hello| {
+    let hello = hello.and_then(|hello: LogHello| {
+        let accepts_packed_frames = hello.accepts_packed_frames;
+        let hello = Hello::from_wire(hello).map_err(Status::from)?;
         let identity = identity?;
         let role = identity.authorize_role(hello.role)?;
         let permit =
             (transport.tenant_connections).admit_connection(identity.into(), descriptor)?;
-        Ok((Hello { role, ..hello }, permit))
+        Ok((Hello { role, ..hello }, permit, accepts_packed_frames))
     });
     if let Err(OpenError::Refused(status)) = &hello {
         let mut writer = FrameWriter::default();
@@ -81,9 +88,10 @@ pub(super) async fn accept_framed_session(
         });
         writing.await.map_err(io::Error::from)??;
     }
-    let (hello, permit) = hello?;
+    let (hello, permit, accepts_packed_frames) = hello?;
     let mut socket = finish_handshake(stream)?;
     socket.permit = Some(permit);
+    socket.accepts_packed_frames = accepts_packed_frames;
     Ok((socket, hello))
 }
 

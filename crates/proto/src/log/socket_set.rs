@@ -15,10 +15,10 @@ use tokio::io::unix::AsyncFd;
 use tonic::Status;
 use walbroker_core::flow::Reservation;
 
-use super::frame::{FrameItem, FrameWriter, LENGTH_BYTES, read_frame_size};
+use super::BatchItem;
+use super::frame::{FrameItem, FrameWriter, LENGTH_BYTES, decode_input, read_frame_size};
 use super::queue::ItemQueue;
 use super::session_memory::{BufferUsage, SessionUsage, UNCHARGED_BYTES};
-use super::{BatchItem, decode_frames};
 use crate::Socket;
 use crate::transport::body_progress::SLOW_FRAME_INTERVAL;
 
@@ -50,7 +50,10 @@ impl<Output: BatchItem + FrameItem> Session<Output> {
             match self.socket.write_chunks(&mut self.writer.chunks) {
                 Ok(is_complete) => {
                     self.is_write_blocked = !is_complete;
-                    let encode = |items: Drain<'_, _>, size| self.writer.write_items(items, size);
+                    let encode = |items: Drain<'_, _>, size| {
+                        self.writer
+                            .write_items(items, size, self.socket.accepts_packed_frames)
+                    };
                     if !is_complete || self.queue.take_batch(encode).is_none() {
                         return;
                     }
@@ -165,7 +168,11 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
             session.queue.push_items(mem::take(items))?;
         } else if is_small {
             // A session that is not blocked has nothing queued.
-            (self.small_writer).write_items(items.drain(..), UNCHARGED_BYTES);
+            (self.small_writer).write_items(
+                items.drain(..),
+                UNCHARGED_BYTES,
+                session.socket.accepts_packed_frames,
+            );
             match session.socket.write_chunks(&mut self.small_writer.chunks) {
                 Ok(true) => return Ok(()),
                 Ok(false) => session.is_write_blocked = true,
@@ -248,7 +255,9 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         let scratch = &mut self.scratch[..max_bytes.min(READ_BYTES)];
         let read = session.socket.read_bytes(scratch, input, missing_bytes);
         let byte_count = input.len() - initial_bytes;
-        match decode_frames(input, &mut items).and(read.map_err(convert_read_error)) {
+        match decode_input(input, &mut items, &mut session.socket.accepts_packed_frames)
+            .and(read.map_err(convert_read_error))
+        {
             // A write has failed, and the peer has sent no cause.
             Ok(false) if session.is_closing && byte_count == 0 => {
                 session.failure = Some(Status::unavailable("the connection failed"))

@@ -18,6 +18,8 @@ pub struct Socket {
     stream: TcpStream,
     tls: Option<Box<rustls::Connection>>,
     check: Option<PeerCheck>,
+    /// Whether the peer has said so in its hello, or has sent a packed frame itself.
+    pub(crate) accepts_packed_frames: bool,
     /// Present in a server.
     pub(crate) permit: Option<ConnectionPermit>,
 }
@@ -42,6 +44,7 @@ impl Socket {
             stream,
             tls,
             check,
+            accepts_packed_frames: false,
             permit: None,
         })
     }

@@ -84,6 +84,7 @@ impl Convert<v1::LogHello> for Hello {
             target: self.target.0,
             heartbeat_interval_micros: micros.try_into().unwrap_or(u64::MAX),
             permits_idling: self.permits_idling,
+            accepts_packed_frames: false,
             role: self.role.into_wire(),
         }
     }
