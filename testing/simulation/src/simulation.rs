@@ -33,6 +33,8 @@ pub struct SimulationSettings {
     pub checkpoint_interval: Duration,
     /// With a limit on a page server's changes, logs hold page records instead of random bytes.
     pub page_memory_bytes: Option<usize>,
+    /// Whether each page server shares its rack with a log node.
+    pub has_zones: bool,
     pub log_node: LogNodeSettings,
     /// Whether the tenant of [`crate::FAULTY_WRITER`] is in `trusted_tenants`.
     pub trusts_tenants: bool,
@@ -52,6 +54,7 @@ impl Default for SimulationSettings {
             disk_budget_bytes: 1 << 30,
             checkpoint_interval: Duration::from_secs(1),
             page_memory_bytes: None,
+            has_zones: false,
             log_node: LogNodeSettings {
                 hibernation_delay: None,
                 ..LogNodeSettings::default()

@@ -127,16 +127,33 @@ impl Context {
         timeline: TimelineId,
         node: NodeId,
         role: Role,
+        max_copy_rate: u32,
         (claim, lsn, term): (u64, Lsn, Term),
     ) -> Lease {
         self.epoch_counter = self.epoch_counter.saturating_add(1);
         let counter = self.epoch_counter;
         let epoch = StreamEpoch { claim, counter };
+        let standby_rate = (role == Role::Standby).then_some(max_copy_rate);
+        self.send_subscribe_request(timeline, node, epoch, (lsn, term), standby_rate);
+        self.nodes.get_node_mut(node).add_streams(1);
+        let mut lease = Lease::new(node, role, epoch, lsn);
+        lease.is_copying_standby = role == Role::Standby && max_copy_rate > 0;
+        lease
+    }
+
+    pub(super) fn send_subscribe_request(
+        &mut self,
+        timeline: TimelineId,
+        node: NodeId,
+        epoch: StreamEpoch,
+        (lsn, term): (Lsn, Term),
+        max_copy_rate: Option<u32>,
+    ) {
         let request = Subscribe {
             epoch,
             lsn,
             term,
-            max_copy_rate: (role == Role::Standby).then_some(self.settings.max_copy_rate),
+            max_copy_rate,
             is_read_only: self.is_read_only,
             consumer_version: self
                 .consumer_versions
@@ -144,8 +161,6 @@ impl Context {
                 .map_or(0, |version| version.0),
         };
         (self.links).send_request(node, timeline, RequestBody::Subscribe(request));
-        self.nodes.get_node_mut(node).add_streams(1);
-        Lease::new(node, role, epoch, lsn)
     }
 
     pub(super) fn revoke_lease(&mut self, timeline: TimelineId, lease: &Lease) {

@@ -113,34 +113,46 @@ impl Stream {
         }
     }
 
-    /// Moves the source on the busier node to the third member, if that node has fewer streams.
+    /// Moves the source on the busier node to the third member, if that node has fewer streams. A
+    /// local source stays.
     pub(super) fn balance_sources(&mut self, context: &mut Context) {
         // The nodes' loads omit read-only streams.
-        let ([Some(first), Some(second)], false) = (&self.leases, context.is_read_only) else {
+        let ([Some(first), Some(second)], false) = (self.leases, context.is_read_only) else {
             return;
         };
-        let loads = [first, second].map(|lease| context.nodes.estimate_load(lease.node));
-        let (slot, &Lease { node, role, .. }) = match loads[0] >= loads[1] {
-            true => (0, first),
-            false => (1, second),
-        };
+        if self.restore_local_source(context) {
+            return;
+        }
+        let loads = [first, second].map(|lease| {
+            let is_remote = !context.nodes.get_node(lease.node).is_local;
+            (is_remote, context.nodes.estimate_load(lease.node))
+        });
+        let slot = usize::from(loads[0] < loads[1]);
+        let Lease { node, role, .. } = [first, second][slot];
         let Some(target) = self.members.iter().find(|member| {
             self.is_available(context, member) && context.nodes.is_unbalanced(node, member.node)
         }) else {
             return;
         };
         context.needs_sweep = true;
+        if self.may_move_source(context, target.node) {
+            self.send_request(context, target.node, slot, role, ChangeReason::Balance);
+        }
+    }
+
+    /// Returns whether a stream that works may subscribe to `target` now, and charges the budget if so.
+    pub(super) fn may_move_source(&self, context: &mut Context, target: NodeId) -> bool {
+        let may_retry = |member: &Member| {
+            member.node == target && member.may_retry(context.now, REPLACEMENT_BACKOFF)
+        };
         // With late heartbeats, all consumers would overcorrect and move the streams back and forth.
-        if context.nodes.get_jitter() < context.settings.suspicion_timeout
-            && context.nodes.get_node(target.node).is_stable(context.now)
-            && target.may_retry(context.now, REPLACEMENT_BACKOFF)
+        context.nodes.get_jitter() < context.settings.suspicion_timeout
+            && context.nodes.get_node(target).is_stable(context.now)
+            && self.members.iter().any(may_retry)
             && self.iter_requests().next().is_none()
             && self.wait.is_none()
             && self.iter_leases().all(|it| context.is_responsive(it.node))
             && context.subscription_budget.take_for_balance(context.now)
-        {
-            self.send_request(context, target.node, slot, role, ChangeReason::Balance);
-        }
     }
 
     /// Subscribes again to the source `node`, whose lease delivers until the new one is confirmed.
@@ -416,7 +428,7 @@ impl Stream {
                 node.is_recovering,
                 member.failure_count,
             );
-            ((defects, is_new), cost, member.node)
+            ((defects, !node.is_local, is_new), cost, member.node)
         };
         (self.members.iter())
             .filter(|member| self.is_available(context, member) && is_acceptable(member))

@@ -1,7 +1,8 @@
 //! Fetches the bytes that a standby has announced and the primary has not delivered in time.
 //!
 //! The fetch is a subscription that makes the standby a second primary, so the rules for every stream
-//! apply to it. Whichever of the two next delivers first stays the primary.
+//! apply to it. Whichever of the two next delivers first stays the primary. Beside a local source, the
+//! standby only resends the bytes: see [`super::zones`].
 
 use std::time::Duration;
 
@@ -22,6 +23,9 @@ const MIN_UNBUDGETED_SILENCE: Duration = Duration::from_millis(30);
 /// The share of the delivered bytes that may arrive twice because of hedges.
 const DUPLICATE_SHARE: f64 = 0.04;
 const MAX_DUPLICATE_BURST_BYTES: f64 = (1 << 20) as f64;
+
+/// What a resend costs beside its bytes.
+const RESEND_OVERHEAD_BYTES: u64 = 128;
 
 /// Limits the bytes that needless hedges cost. A hedge of a failed primary duplicates nothing.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,9 +61,7 @@ impl Stream {
 
     pub(super) fn handle_hedge_timer(&mut self, context: &mut Context) {
         if self.hedge_lsn.take().is_some_and(|lsn| self.lsn < lsn) {
-            let primary = self
-                .iter_leases()
-                .find(|lease| lease.role == Role::Primary && context.is_responsive(lease.node));
+            let primary = self.find_responsive_primary(context);
             // A primary that is catching up waits for credit or storage, as the standby would.
             if let Some(primary) = primary.filter(|primary| primary.commit_lsn > self.lsn) {
                 if self.has_faster_standby(context, primary) {
@@ -67,15 +69,67 @@ impl Stream {
                 }
                 return;
             }
-            let is_affordable = primary.is_none_or(|primary| {
-                let silence = context.nodes.get_silence(primary.node);
-                !context.hedge_budget.is_exhausted() || silence >= MIN_UNBUDGETED_SILENCE
-            });
-            if is_affordable {
+            if let Some(standby) = self.find_resending_standby(context) {
+                self.request_resend(context, standby);
+            } else if !context.hedge_budget.is_exhausted() || self.is_primary_silent(context) {
                 return self.fetch_from_standby(context);
             }
         }
         self.start_hedge_timer(context);
+    }
+
+    /// Asks for new bytes without a delay while the primary has yet to send those of the last resend.
+    pub(super) fn continue_resending(&mut self, context: &mut Context) {
+        let is_overdue =
+            |lease: &Lease| lease.role == Role::Primary && lease.commit_lsn < self.resend_lsn;
+        if self.iter_leases().any(is_overdue) {
+            match self.find_resending_standby(context) {
+                Some(standby) => self.request_resend(context, standby),
+                None => self.fetch_from_standby(context),
+            }
+        }
+    }
+
+    /// Asks `standby` for the bytes that it has announced, unless it is sending them.
+    fn request_resend(&mut self, context: &mut Context, standby: Lease) {
+        let has_request = self
+            .iter_requests()
+            .any(|request| request.lease.node == standby.node);
+        if has_request || self.resend_lsn > self.lsn {
+            return;
+        }
+        if !self.is_primary_silent(context) {
+            if context.hedge_budget.is_exhausted() {
+                return;
+            }
+            context
+                .hedge_budget
+                .record_duplicate(standby.commit_lsn - self.lsn + RESEND_OVERHEAD_BYTES);
+        }
+        self.resend_lsn = standby.commit_lsn;
+        let position = (self.lsn, self.term);
+        context.send_subscribe_request(
+            self.timeline,
+            standby.node,
+            standby.epoch,
+            position,
+            Some(0),
+        );
+    }
+
+    fn find_resending_standby(&self, context: &Context) -> Option<Lease> {
+        let standby = self.find_advanced_standby().copied();
+        standby.filter(|lease| lease.is_notifying_standby() && self.has_local_source(context))
+    }
+
+    fn is_primary_silent(&self, context: &Context) -> bool {
+        self.find_responsive_primary(context)
+            .is_none_or(|primary| context.nodes.get_silence(primary.node) >= MIN_UNBUDGETED_SILENCE)
+    }
+
+    fn find_responsive_primary(&self, context: &Context) -> Option<&Lease> {
+        self.iter_leases()
+            .find(|lease| lease.role == Role::Primary && context.is_responsive(lease.node))
     }
 
     pub(super) fn fetch_from_standby(&mut self, context: &mut Context) {

@@ -9,7 +9,7 @@ use walbroker_core::{Instant, Lsn, NodeId, StreamEpoch};
 pub(super) enum Role {
     /// Sends every byte.
     Primary,
-    /// Sends the bytes of a quiet timeline, and notices for a bulk one.
+    /// Sends the bytes of a quiet timeline that has no local source, and otherwise notices.
     Standby,
 }
 
@@ -28,6 +28,7 @@ pub(super) struct Arrivals {
 pub(super) struct Lease {
     pub(super) node: NodeId,
     pub(super) role: Role,
+    pub(super) is_copying_standby: bool,
     pub(super) epoch: StreamEpoch,
     /// The LSN at which the replica's next message starts.
     pub(super) next_lsn: Lsn,
@@ -46,6 +47,7 @@ impl Lease {
         Self {
             node,
             role,
+            is_copying_standby: false,
             epoch,
             next_lsn: lsn,
             commit_lsn: Lsn(0),
@@ -55,8 +57,12 @@ impl Lease {
         }
     }
 
-    /// Returns whether `message` continues the stream with committed bytes, or is a notice of a
-    /// stream that may skip bytes.
+    pub(super) fn is_notifying_standby(&self) -> bool {
+        self.role == Role::Standby && !self.is_copying_standby
+    }
+
+    /// Returns whether `message` continues the stream with committed bytes, is a notice of a
+    /// stream that may skip bytes, or resends skipped ones.
     pub(super) fn is_valid_message(&self, message: &StreamData, is_read_only: bool) -> bool {
         if message.data.is_empty() {
             let may_skip = self.role == Role::Standby || is_read_only;
@@ -64,7 +70,9 @@ impl Lease {
             message.lsn == self.next_lsn || (is_notice && message.lsn > self.next_lsn)
         } else {
             let committed_bytes = message.commit_lsn - message.lsn;
-            message.lsn == self.next_lsn && message.data.len() as u64 <= committed_bytes
+            let is_resent = self.is_notifying_standby() && message.lsn < self.next_lsn;
+            (message.lsn == self.next_lsn || is_resent)
+                && message.data.len() as u64 <= committed_bytes
         }
     }
 

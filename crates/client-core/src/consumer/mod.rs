@@ -16,6 +16,7 @@ mod stream;
 mod stream_table;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;

@@ -47,6 +47,8 @@ struct LateSeries {
 pub(super) struct Node {
     /// The state that the streams have been reviewed for. A session is dead until its first response.
     pub(super) state: PeerState,
+    /// The node is in the consumer's own rack.
+    pub(super) is_local: bool,
     /// The session is being opened, for at most one heartbeat interval.
     pub(super) is_connecting: bool,
     pub(super) is_draining: bool,
@@ -196,12 +198,22 @@ impl NodeTable {
             .any(|(_, node)| node.is_responsive())
     }
 
+    pub(super) fn set_local_nodes(&mut self, local_nodes: impl IntoIterator<Item = NodeId>) {
+        for id in Vec::from_iter(self.peers.iter_peers().map(|(id, _)| id)) {
+            self.get_node_mut(id).is_local = false;
+        }
+        for id in local_nodes {
+            self.get_node_mut(id).is_local = true;
+        }
+    }
+
     /// Forgets everything that the last session with `id` said.
     pub(super) fn reset_session(&mut self, id: NodeId, is_connecting: bool) {
         self.peers.set_connected(id, is_connecting);
         self.peers.record_response(self.clock_time, id);
         let node = self.get_node_mut(id);
         *node = Node {
+            is_local: node.is_local,
             is_connecting,
             timeline_count: node.timeline_count,
             own_stream_count: node.own_stream_count,

@@ -66,7 +66,7 @@ pub enum ChangeReason {
     StaleTerm,
     /// The source sent data that was not contiguous or not committed.
     InvalidData,
-    /// The source's node had more streams than the third replica's.
+    /// The source's node had more streams than the third replica's, or that one is in the consumer's rack.
     Balance,
     /// The same replica became the primary or the standby.
     Role,

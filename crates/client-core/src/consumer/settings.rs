@@ -29,7 +29,8 @@ pub struct ConsumerSettings {
     /// The interval between publications of the applied positions, and between reviews of a stream.
     pub report_interval: Duration,
     /// The bytes per second up to which a timeline's standby sends a copy. Above it, the standby sends
-    /// notices, and the consumer fetches only the bytes that are overdue.
+    /// notices, and the consumer fetches only the bytes that are overdue. Beside a source in the
+    /// consumer's own rack, it always sends notices.
     pub max_copy_rate: u32,
 }
 

@@ -80,6 +80,8 @@ pub(super) struct Stream {
     /// The state that the caller has asked for, to which a fenced stream returns under a new claim.
     pub(super) requested_state: StreamState,
     pub(super) durable_lsn: Lsn,
+    /// The end of the bytes that the standby was last asked to resend.
+    pub(super) resend_lsn: Lsn,
     /// A position at which committed bytes were missing, and since when.
     pub(super) wait: Option<(Lsn, Instant)>,
     pub(super) outage: Option<Box<Outage>>,
@@ -106,6 +108,7 @@ impl Stream {
             claim,
             requested_state: StreamState::Active,
             durable_lsn: Lsn(0),
+            resend_lsn: Lsn(0),
             wait: None,
             outage: None,
         }
@@ -239,7 +242,10 @@ impl Stream {
         if is_request {
             self.review_sources(context);
         }
-        self.start_hedge_timer(context);
+        if self.iter_leases().any(|lease| lease.commit_lsn > self.lsn) {
+            self.continue_resending(context);
+            self.start_hedge_timer(context);
+        }
     }
 
     pub(super) fn handle_refusal(
@@ -287,7 +293,7 @@ impl Stream {
         self.review_sources(context);
     }
 
-    /// Subscribes to `node`, which has no request, for `slot`.
+    /// Subscribes to `node`, which has no request, for `slot`. A local node becomes a primary.
     pub(super) fn send_request(
         &mut self,
         context: &mut Context,
@@ -296,6 +302,16 @@ impl Stream {
         role: Role,
         reason: ChangeReason,
     ) {
+        let role = if context.nodes.get_node(node).is_local {
+            Role::Primary
+        } else {
+            role
+        };
+        let max_copy_rate = if self.has_local_source(context) {
+            0
+        } else {
+            context.settings.max_copy_rate
+        };
         // A replica that becomes a standby is behind, and would refuse the consumer's position.
         let lsn = self.leases[slot]
             .filter(|lease| lease.node == node && role == Role::Standby)
@@ -304,7 +320,7 @@ impl Stream {
         if let Some(member) = self.find_member(node) {
             member.is_hibernating = false;
             member.request = Some(Box::new(Request {
-                lease: context.send_subscription(timeline, node, role, position),
+                lease: context.send_subscription(timeline, node, role, max_copy_rate, position),
                 slot,
                 reason,
                 is_confirmed: false,
@@ -335,6 +351,7 @@ impl Stream {
             None => {}
         }
         (self.leases[slot], self.outage) = (Some(lease), None);
+        self.resend_lsn = Lsn(0);
         context.needs_sweep = true;
         context.events.push(ConsumerEvent::SourceChanged {
             timeline: self.timeline,
@@ -421,7 +438,9 @@ impl Stream {
         if let Ok([Some(first), Some(second)]) = self.leases.get_disjoint_mut([slot, 1 - slot]) {
             first.record_delay(Default::default(), &mut context.arrivals);
             second.set_target(context.now, self.lsn);
-            if (first.role, second.role) == (Role::Primary, Role::Primary) {
+            if (first.role, second.role) == (Role::Primary, Role::Primary)
+                && !context.nodes.get_node(second.node).is_local
+            {
                 let node = second.node;
                 self.renew_lease(context, node, Role::Standby, ChangeReason::Role);
             }

@@ -16,7 +16,8 @@ use walbroker_client_core::consumer::{
     Activity, Chunk, Consumer, ConsumerEvent, ConsumerSettings, ConsumerSettingsError,
     MissingSources, build_consumer_progress,
 };
-use walbroker_core::{Lsn, NodeId, ShardId, Term, TimelineId};
+use walbroker_core::progress::NodeRole;
+use walbroker_core::{FormatLevel, Lsn, NodeId, RackKey, ShardId, Term, TimelineId};
 use walbroker_proto::{Transport, TransportError};
 
 #[cfg(feature = "clap")]
@@ -80,6 +81,7 @@ pub struct ConsumerBatch {
 /// ```
 pub struct LogConsumer {
     node: NodeId,
+    rack: RackKey,
     consumer: Consumer,
     sessions: SessionPool,
     progress: ProgressClient,
@@ -93,7 +95,8 @@ pub struct LogConsumer {
 }
 
 impl LogConsumer {
-    /// Creates a consumer without timelines, inside a tokio runtime. It connects in the background.
+    /// Creates a consumer without timelines, inside a tokio runtime. It connects in the background,
+    /// and prefers the replicas in the rack of `reporter`.
     pub fn start(
         transport: Transport,
         catalog: watch::Receiver<Arc<Catalog>>,
@@ -102,7 +105,7 @@ impl LogConsumer {
         settings: ConsumerSettings,
     ) -> Result<Self, ConsumerError> {
         let applied_catalog = catalog.borrow().clone();
-        let node = reporter.node;
+        let (node, rack) = (reporter.node, RackKey::new(&reporter.rack));
         let options = settings.to_session_options(node);
         let participant = Participant {
             cluster: applied_catalog.get_cluster_id(),
@@ -111,9 +114,10 @@ impl LogConsumer {
         let mut sessions = SessionPool::new(transport.clone(), catalog.clone(), options);
         sessions.set_batch_interval(DEFAULT_BATCH_INTERVAL);
         let mut consumer = Consumer::new(settings)?;
-        consumer.set_log_nodes(&applied_catalog);
+        copy_log_nodes(&mut consumer, &applied_catalog, &rack);
         Ok(Self {
             node,
+            rack,
             consumer,
             queries: None,
             progress: ProgressClient::start(&transport, broker_addresses, participant)?,
@@ -344,7 +348,7 @@ impl LogConsumer {
                 self.consumer.update_membership(spec.id, &spec.membership);
                 self.progress.replay_reports(spec.id);
             }
-            self.consumer.set_log_nodes(&catalog);
+            copy_log_nodes(&mut self.consumer, &catalog, &self.rack);
             self.applied_catalog = catalog;
         }
         if let Some(queries) = &mut self.queries {
@@ -359,4 +363,16 @@ impl LogConsumer {
         }
         self.consumer.handle_tick(self.clock.now());
     }
+}
+
+fn copy_log_nodes(consumer: &mut Consumer, catalog: &Catalog, rack: &RackKey) {
+    consumer.set_log_nodes(catalog);
+    // A replica of version 0.5.0 cannot resend what it has skipped.
+    if catalog.get_format_level() < FormatLevel::TAGGED {
+        return;
+    }
+    let nodes = catalog.iter_nodes();
+    let local_nodes =
+        nodes.filter(|spec| spec.role == NodeRole::LogNode && RackKey::new(&spec.rack) == *rack);
+    consumer.set_local_nodes(local_nodes.map(|spec| spec.id));
 }

@@ -82,6 +82,8 @@ struct Stream {
     session: SessionId,
     epoch: StreamEpoch,
     next_lsn: Lsn,
+    /// A standby sends the bytes below it as a primary does, because its consumer has asked for them.
+    resend_lsn: Lsn,
     copy_tokens: TokenBucket,
     max_copy_rate: Option<u32>,
     flow: Flow,
@@ -173,7 +175,8 @@ impl Streams {
         self.epoch = self.epoch.max(StreamEpoch { claim, counter: 0 });
     }
 
-    /// Replaces the stream of `session`, and confirms the subscription.
+    /// Replaces the stream of `session`, and confirms the subscription. A standby whose subscription is
+    /// repeated resends the committed bytes from its LSN instead.
     pub(super) fn open_stream(
         &mut self,
         context: &mut Context,
@@ -183,6 +186,17 @@ impl Streams {
         kind: StreamKind,
     ) {
         let Subscribe { epoch, lsn, .. } = subscribe;
+        if let Some(stream) = self.streams.iter_mut().find(|stream| {
+            (stream.session, stream.epoch, stream.max_copy_rate) == (session, epoch, Some(0))
+                && !stream.kind.is_read_only()
+        }) {
+            // An unfinished resend started at or below `lsn`, and may wait for a read.
+            if stream.next_lsn >= stream.resend_lsn {
+                stream.next_lsn = stream.next_lsn.min(lsn);
+            }
+            stream.resend_lsn = header.commit_lsn;
+            return;
+        }
         let (timeline, max_count) = (header.timeline, kind.get_max_count());
         self.remove_stream(context, timeline, |stream| stream.session == session);
         let has_kind = |stream: &Stream| stream.kind == kind;
@@ -209,6 +223,7 @@ impl Streams {
             session,
             epoch,
             next_lsn: lsn,
+            resend_lsn: Lsn(0),
             copy_tokens: TokenBucket::default(),
             max_copy_rate: subscribe.max_copy_rate,
             flow: Flow::Idle,
@@ -326,7 +341,8 @@ impl Streams {
             0
         };
         let has_credit = session.credit_bytes >= byte_count + reserved_bytes;
-        if stream.max_copy_rate.is_some() || stream.kind.is_read_only() {
+        let may_skip = stream.max_copy_rate.is_some() || stream.kind.is_read_only();
+        if may_skip && stream.next_lsn >= stream.resend_lsn {
             let is_within_rate = stream.max_copy_rate.is_none_or(|rate| {
                 stream.charge_bytes(context.now, header.commit_lsn - stream.next_lsn, rate)
             });

@@ -45,7 +45,10 @@ impl PageServerProcess {
             boot_count: 0,
         };
         let catalog = read_catalog(environment);
-        let consumer = Consumer::new(settings).expect("consumer settings");
+        let mut consumer = Consumer::new(settings).expect("consumer settings");
+        if environment.world.settings.has_zones {
+            consumer.set_local_nodes([LOG_NODES[node.0 as usize % LOG_NODES.len()]]);
+        }
         let mut process = Self {
             consumer,
             shards: ShardTable::new(ShardSettings {

@@ -39,6 +39,9 @@ use crate::{
     SimulationSettings, WRITERS,
 };
 
+/// Gives each page server a log node in its own rack, in the kind of run that the other bits select.
+pub const ZONE_SEED_BIT: u64 = 1 << 41;
+
 /// These always draw the least upload memory, the most faults and the most appends.
 const STRESS_SEEDS: Range<u64> = 1 << 31..1 << 32;
 
@@ -68,11 +71,13 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     take_branch_counts();
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let has_hibernation = seed & HIBERNATION_SEED_BIT != 0;
-    let seed = seed & !HIBERNATION_SEED_BIT;
+    let has_zones = seed & ZONE_SEED_BIT != 0;
+    let seed = seed & !(HIBERNATION_SEED_BIT | ZONE_SEED_BIT);
     let has_pages = seed >= FIRST_PAGE_MEMORY_SEED;
     let faulty_node = (seed % 4 == 3).then_some(LOG_NODES[0]);
     let mut settings = SimulationSettings {
         is_traced,
+        has_zones,
         format_upgrade_time: seed
             .is_multiple_of(3)
             .then(|| Duration::from_secs(1 + seed % 20)),

@@ -1,6 +1,6 @@
 use walbroker_simulation::{
     FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, GATEWAY_SEEDS, HIBERNATION_SEED_BIT,
-    SUBSCRIBER_SEEDS, run_seed, run_seeds,
+    SUBSCRIBER_SEEDS, ZONE_SEED_BIT, run_seed, run_seeds,
 };
 
 const THREAD_COUNT: usize = 2;
@@ -171,5 +171,18 @@ fn seed_reproduces_its_run() {
         let coverage = run_seed(seed, false);
         assert_eq!(coverage, run_seed(seed, false));
         assert_ne!(coverage, run_seed(seed + 16, false));
+    }
+}
+
+#[test]
+fn seeds_with_a_local_source_pass_and_hedge() {
+    let seeds = (0..100).flat_map(|seed| [seed, seed | HIBERNATION_SEED_BIT]);
+    let results = run_seeds(
+        &Vec::from_iter(seeds.map(|seed| seed | ZONE_SEED_BIT)),
+        THREAD_COUNT,
+    );
+    assert!(results.failures.is_empty(), "{:#?}", results.failures);
+    for path in ["source.Role", "source.Balance"] {
+        assert_ne!(results.coverage.get_count(path), 0, "{path}");
     }
 }

@@ -20,6 +20,8 @@ pub(super) struct ScriptedStream {
     pub(super) epoch: StreamEpoch,
     pub(super) lsn: Lsn,
     pub(super) is_standby: bool,
+    sends_only_notices: bool,
+    is_resending: bool,
 }
 
 /// All timelines of a scripted node have the same term and length.
@@ -76,6 +78,14 @@ impl ScriptedNode {
                     })));
                 }
                 let Subscribe { epoch, lsn, .. } = request;
+                if let Some(stream) = self
+                    .streams
+                    .get_mut(&key)
+                    .filter(|stream| stream.epoch == epoch)
+                {
+                    (stream.lsn, stream.is_resending) = (lsn, true);
+                    return None;
+                }
                 let is_standby = request.max_copy_rate.is_some();
                 self.streams.insert(
                     key,
@@ -83,6 +93,8 @@ impl ScriptedNode {
                         epoch,
                         lsn,
                         is_standby,
+                        sends_only_notices: request.max_copy_rate == Some(0),
+                        is_resending: false,
                     },
                 );
                 Some(ReplyBody::Data(StreamData {
@@ -125,12 +137,15 @@ impl ScriptedNode {
                 epoch,
                 lsn,
                 is_standby,
+                sends_only_notices,
+                is_resending,
             } = stream;
             let end_lsn = self
                 .commit_lsn
                 .min(*lsn + self.max_step_bytes.unwrap_or(u64::MAX));
             if end_lsn > *lsn {
-                let is_notice = *is_standby && self.is_bulk;
+                let is_notice = !std::mem::take(is_resending)
+                    && (*sends_only_notices || (*is_standby && self.is_bulk));
                 let end_lsn = if is_notice { self.commit_lsn } else { end_lsn };
                 *lsn = if is_notice { end_lsn } else { *lsn };
                 let data = build_data(lsn.0, end_lsn.0);

@@ -6,6 +6,7 @@ mod hedges;
 mod hibernation;
 mod slow_sources;
 mod unreadable_range;
+mod zones;
 
 use walbroker_core::protocol::*;
 use walbroker_core::*;
