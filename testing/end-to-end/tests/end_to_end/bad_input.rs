@@ -121,6 +121,7 @@ impl Fixture {
     /// Sends `request` after a valid hello, and returns the status that ends the session.
     async fn receive_status(&self, request: v1::LogRequest) -> tonic::Status {
         let hello = v1::LogHello {
+            accepts_packed_frames: false,
             cluster: Some(
                 self.client
                     .get_catalog_client()
