@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{Generation, NodeId, define_message};
+use walbroker_core::{FormatLevel, Generation, NodeId, define_message};
 
 use super::{Catalog, CatalogError, NodeState};
 
@@ -10,7 +10,7 @@ use super::{Catalog, CatalogError, NodeState};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub enum AdmissionChange {
-    /// Supersedes `generation`, under which the node has been silent, and the disk generations of
+    /// Supersedes `generation`, under which the node has been silent or its peers have excluded it, and the disk generations of
     /// its starts since. `unix_seconds` is the author's wall clock.
     Exclude {
         generation: Generation,
@@ -88,6 +88,13 @@ impl Catalog {
         let current = self.get_quorum_generation(node);
         // The node may have returned and fallen silent again without reaching the store.
         let admitted = current.to_admitted();
+        // Nodes exclude a peer by themselves while the store is down, so any number of epochs may
+        // have passed. Version 0.5.0 would refuse such a change.
+        let skips_epochs = |generation: Generation| {
+            self.get_format_level() >= FormatLevel::TAGGED
+                && generation.get_exclusion_epoch() > current.get_exclusion_epoch()
+                && generation.get_disk_generation() <= current.get_disk_generation()
+        };
         let (generation, exclusion_unix_seconds) = match change {
             AdmissionChange::Exclude {
                 generation,
@@ -95,7 +102,17 @@ impl Catalog {
             } if generation.get_exclusion_epoch() == admitted.get_exclusion_epoch() => {
                 (admitted.to_excluded(), unix_seconds)
             }
-            AdmissionChange::Admit { generation } if generation == admitted => {
+            AdmissionChange::Exclude {
+                generation,
+                unix_seconds,
+            } if skips_epochs(generation) => {
+                (generation.merge(current).to_excluded(), unix_seconds)
+            }
+            AdmissionChange::Admit { generation }
+                if generation == admitted
+                    || (skips_epochs(generation)
+                        && generation == generation.merge(current).to_admitted()) =>
+            {
                 if self.tables.lost_disks.remove(&node).is_some() {
                     self.tables.node_versions.insert(node, self.version);
                 }
@@ -170,6 +187,23 @@ mod tests {
         }
         assert_eq!(catalog.get_exclusion_unix_seconds(NODE), None);
         assert!(!exclude_node(&mut catalog, generation));
+    }
+
+    #[test]
+    fn catalog_follows_epochs_that_have_passed_without_it() {
+        let mut catalog = build_catalog(3, 3, 0, 0);
+        let excluded = catalog.get_quorum_generation(NODE).to_excluded();
+        start_node(&mut catalog);
+        let returned = excluded.to_admitted();
+        for (generation, is_current) in [(returned, false), (returned.next(), true)] {
+            let change = AdmissionChange::Admit { generation };
+            assert_eq!(apply_change(&mut catalog, change), is_current);
+        }
+        assert!(!exclude_node(&mut catalog, excluded));
+        let third_exclusion = returned.to_excluded().to_admitted().to_excluded();
+        assert!(exclude_node(&mut catalog, third_exclusion));
+        assert!(!exclude_node(&mut catalog, third_exclusion));
+        assert_eq!(catalog.get_quorum_generation(NODE), third_exclusion.next());
     }
 
     #[test]

@@ -20,6 +20,8 @@ pub const UPLOAD_PROMISE: Duration = millis(30_000);
 pub const STREAMING_PROMISE: Duration = millis(10_000);
 /// After a log node has been absent for this long, its peers can reboot without it.
 pub const TAKEOVER_PROMISE: Duration = millis(10_000);
+/// Replaces [`TAKEOVER_PROMISE`] while the object store is down.
+pub const LOCAL_TAKEOVER_PROMISE: Duration = millis(20_000);
 
 /// How often a log node's driver calls `LogNode::handle_tick`.
 pub const TICK_INTERVAL: Duration = millis(50);
@@ -70,6 +72,9 @@ pub const LOG_NODE_PEER_TIMEOUTS: PeerTimeouts = PeerTimeouts {
 };
 /// A log node proposes to exclude a peer that is silent for this long.
 pub const EXCLUSION_TIMEOUT: Duration = millis(4000);
+/// After this long, it excludes the peer without the catalog. That return would need the store or all
+/// peers, so a restart or a short pause during a store outage must not cause one.
+pub const LOCAL_EXCLUSION_TIMEOUT: Duration = millis(15_000);
 /// Each reporter waits this long for every one with a lower id, so that usually one commits.
 pub const EXCLUSION_STAGGER: Duration = millis(500);
 /// How often a log node reviews the silence of all its peers.
@@ -140,6 +145,8 @@ assert_relations! {
         "every peer reports a silence before the exclusion";
     EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * 3 + MAX_STATE_TRANSFER_DELAY * 2 <= TAKEOVER_PROMISE:
         "the last takeover has as long to complete as it has waited";
+    LOCAL_EXCLUSION_TIMEOUT + MAX_STATE_TRANSFER_DELAY * 2 <= LOCAL_TAKEOVER_PROMISE:
+        "likewise without the store";
     EXCLUSION_REVIEW_INTERVAL * 2 <= EXCLUSION_STAGGER: "two reporters propose in separate reviews";
     EXCLUSION_TIMEOUT + EXCLUSION_STAGGER * 3 + RECOVERY_ELECTION_TIMEOUT <= LOST_DISK_DELAY:
         "an exclusion is tried before a disk is declared lost";

@@ -23,6 +23,8 @@ pub(crate) struct Peer<'a> {
     pub(crate) node: NodeId,
     pub(crate) rack: &'a RackKey,
     pub(crate) generation: Generation,
+    /// Whether `generation` is an exclusion that the catalog has too.
+    pub(crate) is_excluded_in_catalog: bool,
     pub(crate) state: PeerState,
     pub(crate) shares_timeline: bool,
 }
@@ -96,12 +98,12 @@ pub(crate) struct ExclusionPolicy {
 }
 
 impl ExclusionPolicy {
-    /// Returns the peers to exclude now, each with its generation.
+    /// Returns the peers to exclude in the catalog now, each with its generation.
     pub(super) fn find_absent_peers(&mut self, view: &PeerView<'_>) -> Vec<(NodeId, Generation)> {
         let mut absent = Vec::new();
         for peer in view.peers {
             if !self.has_recently_returned(view.now, peer)
-                && !peer.generation.is_excluded()
+                && !peer.is_excluded_in_catalog
                 && view.is_absent(peer)
                 && view.has_half_of_racks(!peer.shares_timeline)
             {
@@ -178,6 +180,7 @@ mod tests {
                 node: NodeId(id),
                 rack: &racks[id as usize],
                 generation: generations[id as usize],
+                is_excluded_in_catalog: generations[id as usize].is_excluded(),
                 state: table.get_state(now, NodeId(id)),
                 shares_timeline: true,
             });

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use walbroker_catalog::{Catalog, NodeState};
+use walbroker_core::coverage::mark_branch;
 use walbroker_core::links::{LinkEvent, SessionOptions};
 use walbroker_core::peer_table::PeerState;
 use walbroker_core::progress::NodeRole;
 use walbroker_core::protocol::{PeerStatus, Refusal, Response, SessionRole};
 use walbroker_core::rules::{Exclusion, Readmission};
 use walbroker_core::timeouts::{
-    EXCLUSION_REVIEW_INTERVAL, EXCLUSION_TIMEOUT, PEER_STATUS_INTERVAL,
+    EXCLUSION_REVIEW_INTERVAL, EXCLUSION_TIMEOUT, LOCAL_EXCLUSION_TIMEOUT, PEER_STATUS_INTERVAL,
 };
-use walbroker_core::{Generation, Instant, Membership, NodeId, RackKey};
+use walbroker_core::{FormatLevel, Generation, Instant, Membership, NodeId, RackKey};
 
 use super::absence::{ExclusionPolicy, Peer, PeerView};
 use crate::context::Context;
@@ -325,6 +326,9 @@ impl Context {
                 node: peer,
                 rack: &entry.rack,
                 generation: self.get_generation(peer),
+                is_excluded_in_catalog: self.get_generation(peer).is_excluded()
+                    && self.get_generation(peer).get_exclusion_epoch()
+                        <= entry.generation.get_exclusion_epoch(),
                 state: self.peers.get_state(now, peer),
                 shares_timeline: self.exclusion.shared_timeline_counts.get(&peer) > Some(&0),
             })
@@ -358,6 +362,7 @@ impl Context {
                     *time = now;
                 }
             }
+            self.exclude_locally(&absent);
             self.propose_changes(own, absent);
         }
         self.exclusion.entries = entries;
@@ -373,6 +378,22 @@ impl Context {
             self.exclusion.return_deadline = self.now + RETURN_TIMEOUT;
         }
         self.exclusion.is_returning = is_returning;
+    }
+
+    /// Excludes those of the `absent` peers whose exclusion the catalog has failed to take. The others
+    /// learn of it like any generation. Older formats could not record the return.
+    fn exclude_locally(&mut self, absent: &[(NodeId, Generation)]) {
+        if self.format_level < FormatLevel::TAGGED || self.is_excluded() {
+            return;
+        }
+        for &(peer, generation) in absent {
+            if !generation.is_excluded()
+                && self.peers.get_silence(self.now, peer) >= LOCAL_EXCLUSION_TIMEOUT
+            {
+                mark_branch("peer_excluded_locally", true);
+                self.raise_generations([(peer, generation.to_excluded())]);
+            }
+        }
     }
 
     fn propose_changes(&mut self, own: &CatalogEntry, absent: Vec<(NodeId, Generation)>) {

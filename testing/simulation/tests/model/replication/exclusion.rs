@@ -29,6 +29,8 @@ pub(super) struct ExclusionSettings {
     pub(super) has_declaration: bool,
     /// `node` reboots too, and stays excluded when it starts.  Its absence keeps a model small.
     pub(super) has_restarts: bool,
+    /// A peer may exclude `node` by itself. The catalog learns of that at any later time, or never.
+    pub(super) has_local_exclusions: bool,
     /// The only node that loses its disk during a move.
     pub(super) lost_node: usize,
     /// They lead to the initial state.
@@ -40,6 +42,14 @@ pub(super) struct ExclusionSettings {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum ExclusionStep {
     Exclude,
+    /// `peer` supersedes the generation that it knows, without the catalog.
+    ExcludeLocally {
+        peer: usize,
+    },
+    /// The catalog takes the exclusion that `peer` has stored.
+    CommitExclusion {
+        peer: usize,
+    },
     Admit,
     ReadCatalog {
         node: usize,
@@ -260,7 +270,8 @@ impl Replication {
             state.generations[settings.node],
         );
         let is_returning = own > catalog;
-        let may_exclude = (!catalog.is_excluded() || is_returning)
+        let may_exclude = !settings.has_local_exclusions
+            && (!catalog.is_excluded() || is_returning)
             && catalog.to_admitted().get_exclusion_epoch() < settings.max_epoch;
         let mut steps = Vec::from_iter(may_exclude.then_some(ExclusionStep::Exclude));
         steps.extend(is_returning.then_some(ExclusionStep::Admit));
@@ -273,6 +284,15 @@ impl Replication {
             let is_peer = node != settings.node && is_member;
             steps
                 .extend((is_peer && is_returning).then_some(ExclusionStep::Confirm { peer: node }));
+            if is_peer && settings.has_local_exclusions {
+                let known = state.replicas[node].generations[settings.node];
+                let epoch = known.get_exclusion_epoch();
+                if !known.is_excluded() && epoch < settings.max_epoch {
+                    steps.push(ExclusionStep::ExcludeLocally { peer: node });
+                } else if known.is_excluded() && epoch > catalog.get_exclusion_epoch() {
+                    steps.push(ExclusionStep::CommitExclusion { peer: node });
+                }
+            }
             let may_reboot = state.reboot_count < settings.max_reboot_count
                 && (is_peer || (is_member && settings.has_restarts));
             steps.extend(may_reboot.then_some(ExclusionStep::Reboot { node }));
@@ -289,7 +309,18 @@ impl Replication {
         let generation = &mut state.generations[excluded];
         match step {
             ExclusionStep::Exclude => *generation = generation.to_admitted().to_excluded(),
-            ExclusionStep::Admit => *generation = generation.to_admitted(),
+            ExclusionStep::ExcludeLocally { peer } => {
+                let replica = &mut state.replicas[peer];
+                let mut generations = replica.generations;
+                generations[excluded] = generations[excluded].to_excluded();
+                self.raise_generations(replica, peer, generations);
+            }
+            ExclusionStep::CommitExclusion { peer } => {
+                *generation = generation.merge(state.replicas[peer].generations[excluded])
+            }
+            ExclusionStep::Admit => {
+                *generation = generation.merge(state.replicas[excluded].generations[excluded])
+            }
             ExclusionStep::ReadCatalog { node } => self.read_catalog(state, node),
             ExclusionStep::Confirm { peer } => {
                 let [replica, source] = state.replicas.get_disjoint_mut([excluded, peer]).ok()?;
@@ -332,6 +363,7 @@ pub(super) const ABSENT: ExclusionSettings = ExclusionSettings {
     has_undetected_restore: false,
     has_declaration: false,
     has_restarts: false,
+    has_local_exclusions: false,
     lost_node: 0,
     first_steps: &[],
     is_omitted: |_| false,
@@ -587,6 +619,61 @@ fn start_and_return_without_the_catalog_are_safe_during_a_move() {
         });
         // Without the catalog the move cannot finish, so only the safety properties apply.
         assert!(!has_violation(&check_model(model)));
+    }
+}
+
+/// Returns `model` with exclusions that peers decide by themselves.
+fn add_local_exclusions(model: Replication) -> Replication {
+    let exclusion = model.exclusion.map(|settings| {
+        let is_election = |step: &Step| !matches!(step, Step::Exclusion(_));
+        let steps = settings.first_steps.iter().copied().filter(is_election);
+        ExclusionSettings {
+            has_local_exclusions: true,
+            first_steps: Vec::from_iter(steps).leak(),
+            ..settings
+        }
+    });
+    Replication { exclusion, ..model }
+}
+
+#[test]
+fn exclusion_without_the_catalog_is_safe() {
+    for model in [add_undetected_restore(RESTORE), LATE_RETURN] {
+        check_model(add_local_exclusions(model)).assert_properties();
+    }
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn exclusion_without_the_catalog_is_safe_in_larger_models() {
+    let build_late_model = |settings| {
+        let settings = ExclusionSettings {
+            first_steps: ELECTION_AND_EXCLUSION,
+            is_omitted: is_repeated_reply,
+            ..settings
+        };
+        build_model(&[1], false, settings)
+    };
+    for model in [
+        build_late_model(RESTARTING),
+        add_undetected_restore(build_late_model(RETURNING)),
+        build_late_model(ExclusionSettings {
+            max_epoch: 3,
+            ..ABSENT
+        }),
+        build_late_model(ExclusionSettings {
+            max_reboot_count: 1,
+            ..RETURNING
+        }),
+        Replication {
+            max_loss_count: 2,
+            ..build_late_model(RETURNING)
+        },
+        LONGER_LOG,
+        RIVALS,
+        CORRUPTION,
+    ] {
+        check_model(add_local_exclusions(model)).assert_properties();
     }
 }
 

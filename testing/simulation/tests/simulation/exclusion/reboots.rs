@@ -1,5 +1,7 @@
 //! Reboots beside an excluded member while the partner has no state transfer.
 
+use walbroker_core::timeouts::LOCAL_TAKEOVER_PROMISE;
+
 use super::*;
 
 #[test]
@@ -143,4 +145,60 @@ fn timeline_created_before_an_exclusion_does_not_inherit_it_at_a_start() {
             .is_some_and(|it| it.is_verified)
     );
     simulation.check_recovery();
+}
+
+#[test]
+fn peers_exclude_a_node_that_dies_during_a_store_outage() {
+    check_seeds(60, |seed| {
+        let mut run = AbsenceRun::start(seed);
+        run.simulation.impair_member_uploads(StoreFault::Refusal);
+        run.simulation.stop_node(run.absent, Shutdown::PowerLoss);
+        run.simulation.run_for(LOCAL_TAKEOVER_PROMISE);
+        assert!(
+            !run.simulation
+                .get_quorum_generation(run.absent)
+                .is_excluded()
+        );
+        let node = run.draw_item(&run.peers.clone());
+        run.simulation.stop_node(node, Shutdown::PowerLoss);
+        if run.rng.random() {
+            let loss = run.draw_item(&LOSSES);
+            assert!(run.simulation.lose_disk(node, loss));
+        }
+        run.simulation.run_seconds(5);
+        for node in MEMBERS {
+            run.simulation
+                .remove_fault(Fault::Store(node, StoreFault::Refusal));
+        }
+        run.simulation.start_node(node);
+        run.commit_everywhere(COMMIT_TIMEOUT);
+        run.simulation.wait_until(10, |simulation| {
+            simulation.get_quorum_generation(run.absent).is_excluded()
+        });
+        run.simulation.check_recovery();
+    });
+}
+
+#[test]
+fn catalog_admits_a_node_that_was_excluded_and_has_returned_during_a_store_outage() {
+    check_seeds(30, |seed| {
+        let mut run = AbsenceRun::start(seed);
+        // The member knows only the timelines in its cached catalog.
+        run.timelines.retain(|&timeline| timeline == TIMELINE);
+        run.simulation.impair_member_uploads(StoreFault::Refusal);
+        for _ in 0..2 {
+            run.simulation.stop_node(run.absent, Shutdown::Crash);
+            run.simulation.run_for(LOCAL_TAKEOVER_PROMISE);
+            run.commit_everywhere(COMMIT_TIMEOUT);
+            run.simulation.start_node(run.absent);
+            run.simulation.run_seconds(6);
+        }
+        run.simulation.stop_node(run.peers[0], Shutdown::Crash);
+        run.commit_everywhere(COMMIT_TIMEOUT);
+        run.simulation.check_recovery();
+        run.simulation.wait_until(5, |simulation| {
+            let generation = simulation.get_quorum_generation(run.absent);
+            generation.get_exclusion_epoch() == 4
+        });
+    });
 }
