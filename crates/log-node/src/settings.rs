@@ -37,6 +37,12 @@ pub struct LogNodeSettings {
     /// Accepts a data directory on tmpfs, where a power loss erases acknowledged data
     #[arg(long)]
     pub allow_volatile_data: bool,
+    /// Serves from an intact disk at once after a reboot. Set it only if no snapshot or rollback can
+    /// restore the disk, as with local NVMe: an old disk could then lose acknowledged data
+    // It lets timelines commit after a reboot beside a dead node or without the store. It is off,
+    // because no node can tell a block-level snapshot from a power loss. See `journal/trusted-reboots.md`.
+    #[arg(long)]
+    pub trust_disk_after_reboot: bool,
     /// Limit on the size of the log, at least 32MiB [default: the file system's free space]
     #[arg(long, value_name = "SIZE", value_parser = parse_disk_budget)]
     pub disk_budget: Option<ByteSize>,

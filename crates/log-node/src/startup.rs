@@ -96,6 +96,19 @@ pub(crate) async fn recover_node(
         metrics.record_corruption();
     }
     let mut verification = DiskVerification::from(&recovery.verification);
+    let file = RegistrationFile::new(data_directory, id);
+    let registration_history = file.load_history()?;
+    // An interrupted start may have taken the next generation from the catalog.
+    let generation = store.get_incarnation().generation;
+    let mut requests = registration_history.requests.iter();
+    if settings.trust_disk_after_reboot
+        && verification == DiskVerification::Rebooted
+        && requests.all(|&(_, requested)| requested <= generation)
+        && store.resume_generation()?
+    {
+        tracing::info!("trusting data_directory after a reboot");
+        verification = DiskVerification::Verified;
+    }
     if verification != DiskVerification::Verified && guard.is_disk_outdated().await {
         tracing::warn!("data_directory is an old copy, because it had saved a later write counter");
         store.mark_damaged()?;
@@ -104,7 +117,7 @@ pub(crate) async fn recover_node(
     let registered_address = (catalog.get_catalog().get_node(id)).map(|spec| spec.address.clone());
     let flag_path = get_cache_directory(settings).join(UNCONFIRMED_FLAG_NAME);
     let mut is_catalog_unconfirmed = flag_path.try_exists()?;
-    let history = match store.get_incarnation().generation {
+    let history = match generation {
         Generation(0) => LocalHistory::Empty,
         _ if is_catalog_unconfirmed => LocalHistory::WithoutCatalog,
         _ => LocalHistory::Complete,
@@ -115,11 +128,10 @@ pub(crate) async fn recover_node(
     if needs_check {
         guard.check_before_commit(address, history).await?;
     }
-    let file = RegistrationFile::new(data_directory, id);
     let disk = DiskState {
-        generation: store.get_incarnation().generation,
+        generation,
         verification,
-        history: file.load_history()?,
+        history: registration_history,
     };
     let registration = server
         .register_node(&catalog, &settings.fleet, disk, |disk| {
@@ -163,7 +175,9 @@ pub(crate) async fn recover_node(
         // A flag that reappeared after a power loss would discard a cache that a recovery needs.
         File::open(get_cache_directory(settings))?.sync_all()?;
     }
-    if let Verification::Unverified(reason) = &recovery.verification {
+    if let Verification::Unverified(reason) = &recovery.verification
+        && new_generation.is_some()
+    {
         tracing::info!(%reason, "taking a new disk generation");
     }
 

@@ -77,14 +77,21 @@ impl Directory {
         self.file_system.read_origin(&path).map_err(to_error)
     }
 
+    fn read_fingerprints(&self) -> Result<Option<Record>, StoreError> {
+        match read_envelope(&*self.file_system, &self.path.join(RECORD_NAME)) {
+            Err(StoreError::Corrupt(_)) => Ok(None),
+            result => Ok(result?.and_then(|envelope| postcard::from_bytes(&envelope.body).ok())),
+        }
+    }
+
+    /// Returns whether [`Self::find_copied_file`] can recognize a copy.
+    pub(crate) fn has_fingerprints(&self) -> Result<bool, StoreError> {
+        Ok(self.read_fingerprints()?.is_some())
+    }
+
     /// Returns the name of a file that is provably a copy. `boot` is that of the manifest.
     pub(crate) fn find_copied_file(&self, boot: Boot) -> Result<Option<String>, StoreError> {
-        let record = match read_envelope(&*self.file_system, &self.path.join(RECORD_NAME)) {
-            Err(StoreError::Corrupt(_)) => None,
-            result => {
-                result?.and_then(|envelope| postcard::from_bytes::<Record>(&envelope.body).ok())
-            }
-        };
+        let record = self.read_fingerprints()?;
         // Version 0.5.0 wrote no record, and a boot can be interrupted before its own.
         let is_manifest_copied = match &record {
             Some(record) if record.boot_sequence >= boot.sequence => {

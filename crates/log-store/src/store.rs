@@ -216,6 +216,29 @@ impl LogStore {
             self.log_writer = None;
             return Err(error);
         }
+        self.validate_marker(generation)
+    }
+
+    /// Continues the disk's generation as after a warm restart, because the caller knows that the
+    /// disk is no old copy. Returns false if no fingerprints support that.
+    ///
+    /// The store must be unverified only for [`UnverifiedReason::MissingMarker`].
+    pub fn resume_generation(&mut self) -> Result<bool, StoreError> {
+        assert!(
+            self.log_writer.is_none(),
+            "resume_generation requires an unverified store"
+        );
+        if !self.shared.directory.has_fingerprints()? {
+            return Ok(false);
+        }
+        let generation = self.incarnation.generation;
+        self.begin_boot(generation)
+            .inspect_err(|error| self.shared.record_failure(error))?;
+        self.validate_marker(generation).map(|()| true)
+    }
+
+    /// Ends an unverified start.
+    fn validate_marker(&mut self, generation: Generation) -> Result<(), StoreError> {
         let mut state = self.shared.state.lock();
         // A reader may have found corruption in the meantime.
         state.check_failure()?;

@@ -10,10 +10,11 @@ use walbroker_local_cluster::NodeName;
 use walbroker_page_core::Record;
 
 use crate::recovery::cut_power;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const TIMELINE_COUNT: u128 = 200;
+const UPDATE_BYTES: usize = 32;
 
 /// A cluster whose timelines all have bytes.
 struct IdleCluster {
@@ -27,18 +28,26 @@ struct IdleCluster {
 impl IdleCluster {
     /// Returns once every replica hibernates.
     async fn start() -> Self {
+        Self::start_with_arguments(&[]).await
+    }
+
+    async fn start_with_arguments(log_node_arguments: &[&str]) -> Self {
         let store_directory = tempfile::tempdir().unwrap();
         let store = StoreService::start(StoreServiceSettings::new(store_directory.path())).unwrap();
         let cluster = TestCluster::start(|settings| {
             settings.store = Some(store.get_store_settings("cluster"));
-            settings.log_node_arguments = vec!["--hibernation-delay=500ms".to_owned()];
+            settings.log_node_arguments = ["--hibernation-delay=500ms"]
+                .iter()
+                .chain(log_node_arguments)
+                .map(ToString::to_string)
+                .collect();
             settings.page_server_arguments = vec!["--checkpoint-interval=500ms".to_owned()];
         })
         .await;
         let client = cluster.connect_client().await;
         let timelines = (1..=TIMELINE_COUNT).map(TimelineId::from);
         let requests = Vec::from_iter(timelines.clone().map(|timeline| TimelineRequest {
-            consumer: Some(ConsumerSpec::NONE),
+            consumer: (!has_shard(timeline)).then_some(ConsumerSpec::NONE),
             ..TimelineRequest::new(timeline)
         }));
         let catalog_client = client.get_catalog_client();
@@ -107,6 +116,17 @@ impl IdleCluster {
         }
     }
 
+    /// Checks that the page server has applied the last record of each of its timelines.
+    async fn verify_pages(&self) {
+        let reader = self.client.create_page_reader();
+        for (timeline, log) in self.logs.iter().filter(|log| has_shard(log.0)) {
+            let page = reader.get_page(*timeline, 0, Lsn(log.len() as u64), TIMEOUT);
+            let data = page.await.unwrap().data;
+            let record = encode_update(&data[..UPDATE_BYTES]);
+            assert!(log.ends_with(&record), "timeline {timeline}");
+        }
+    }
+
     async fn start_node(&mut self, node: NodeId) {
         let name = NodeName::LogNode(node);
         self.cluster.start_node(name).await.unwrap();
@@ -117,12 +137,21 @@ impl IdleCluster {
     }
 }
 
+/// The other timelines have no consumer.
+fn has_shard(timeline: TimelineId) -> bool {
+    !timeline.low.is_multiple_of(4)
+}
+
 fn build_record() -> Vec<u8> {
+    encode_update(&rand::random::<[u8; UPDATE_BYTES]>())
+}
+
+fn encode_update(data: &[u8]) -> Vec<u8> {
     let mut record = Vec::new();
     let update = Record::Update {
         page_number: 0,
         offset: 0,
-        data: &rand::random::<[u8; 32]>(),
+        data,
     };
     update.encode_into(&mut record).unwrap();
     record
@@ -149,6 +178,7 @@ async fn read_write_and_subscription_wake_a_timeline_without_store_and_broker() 
     }
     assert!(data == *log);
     fixture.verify_replicas(&NODES).await;
+    fixture.verify_pages().await;
 }
 
 #[tokio::test]
@@ -191,6 +221,7 @@ async fn hibernating_replicas_survive_a_restart_a_reboot_of_all_and_a_wipe() {
     }
     fixture.verify_replicas(&NODES).await;
     fixture.append_records().await;
+    fixture.verify_pages().await;
 }
 
 #[tokio::test]
@@ -215,5 +246,39 @@ async fn peers_of_a_dead_node_reboot_and_commit_without_it() {
         fixture.fetch_gauge(dead, "retained_bytes").await == Some(byte_count)
     })
     .await;
+    fixture.verify_replicas(&NODES).await;
+}
+
+#[tokio::test]
+async fn trusted_disks_serve_after_a_reboot_beside_a_dead_node_and_without_the_store() {
+    let mut fixture = IdleCluster::start_with_arguments(&["--trust-disk-after-reboot"]).await;
+    let [dead, peers @ ..] = NODES;
+    let fault = fixture.store.add_fault(FaultRule::new(StoreFault::Refusal));
+    for node in NODES {
+        cut_power(&mut fixture.cluster, node);
+    }
+    for node in peers {
+        fixture.start_node(node).await;
+    }
+    fixture.append_records().await;
+    fixture.verify_replicas(&peers).await;
+
+    // A copy may be old, so it waits for both peers whatever the setting.
+    fixture.store.remove_fault(fault);
+    for node in peers {
+        fixture.kill_node(NodeName::LogNode(node));
+    }
+    let node = fixture.cluster.get_node(NodeName::LogNode(dead));
+    let original = node.data_directory.with_extension("original");
+    std::fs::rename(&node.data_directory, &original).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    copy.arg("-a").arg(&original).arg(&node.data_directory);
+    assert!(copy.status().unwrap().success());
+    fixture.start_node(dead).await;
+    let unverified_count = fixture.fetch_gauge(dead, "unverified_replicas").await;
+    assert_eq!(unverified_count, Some(TIMELINE_COUNT));
+    for node in peers {
+        fixture.start_node(node).await;
+    }
     fixture.verify_replicas(&NODES).await;
 }
