@@ -2,7 +2,9 @@
 
 import os
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -69,6 +71,7 @@ def test_later_writer_fences_the_earlier_one(client, timeline):
 
 
 def test_hold_is_created_advanced_and_released(client, timeline):
+    client.open_writer(timeline).append(bytes(20))
     hold = client.create_hold(timeline, "backup", 10)
     assert client.create_hold(timeline, "backup", 10) == hold
     advanced = client.advance_hold(timeline, hold, 20)
@@ -76,6 +79,18 @@ def test_hold_is_created_advanced_and_released(client, timeline):
     assert list(client.describe_timeline(timeline).holds) == [advanced]
     client.release_hold(timeline, hold)
     assert not client.describe_timeline(timeline).holds
+
+
+def test_lsn_for_a_time_omits_later_appends(client, timeline):
+    writer = client.open_writer(timeline)
+    writer.append(b"early")
+    time.sleep(3)
+    moment = datetime.now(UTC)
+    writer.append(b"late")
+    answer = client.find_lsn(timeline, moment)
+    assert (answer.lsn, answer.is_exact) == (5, True)
+    with pytest.raises(ValueError, match="time zone"):
+        client.find_lsn(timeline, moment.replace(tzinfo=None))
 
 
 def test_error_has_its_reason_and_lsn(client, timeline):

@@ -77,8 +77,6 @@ pub enum CatalogError {
     HoldBeforeStart { lsn: Lsn, start_lsn: Lsn },
     #[error("timeline {0} already has {MAX_HOLD_COUNT} holds, which is the limit")]
     TooManyHolds(TimelineId),
-    #[error("the hold's LSN {lsn} is above the end of the committed log, {commit_lsn}")]
-    HoldAfterEnd { lsn: Lsn, commit_lsn: Lsn },
     #[error("invalid max_age: expected at least one second")]
     ZeroMaxAge,
     #[error(

@@ -22,7 +22,22 @@ pub(crate) struct GatewayAddresses {
     gateways: Vec<String>,
 }
 
+/// A client that may change the catalog.
+pub(crate) enum Route {
+    Gateway(GatewayClient),
+    Direct(Client),
+}
+
 impl GatewayAddresses {
+    pub(crate) async fn connect_route(&self, settings: &ClientSettings) -> anyhow::Result<Route> {
+        if let Some(client) = self.create_client(settings)? {
+            return Ok(Route::Gateway(client));
+        }
+        Transport::new(&settings.transport)?.require_administrator()?;
+        let client = Client::connect_without_listing(settings).await?;
+        Ok(Route::Direct(client))
+    }
+
     /// Returns `None` if the command goes to the log nodes. An administrator with a profile does, so
     /// that it works while no gateway runs.
     pub(crate) fn create_client(

@@ -83,6 +83,18 @@ pub enum ClientError {
         timeout: Duration,
         causes: ReplicaErrors,
     },
+    #[error("LSN {lsn} is above the end of the committed log of timeline {timeline}, {commit_lsn}")]
+    AfterEnd {
+        timeline: TimelineId,
+        lsn: Lsn,
+        commit_lsn: Lsn,
+    },
+    #[error("the page server of timeline {0} does not report its checkpoint, so no log can expire")]
+    NoCheckpoint(TimelineId),
+    #[error("too few log nodes answer: {0}")]
+    NoAnswer(String),
+    #[error("the time is in the future, by the log nodes' clocks")]
+    FutureTime,
     /// A failure of a [`crate::GatewayClient`] that has no variant of its own.
     #[error(transparent)]
     Gateway(Failure),
@@ -98,6 +110,8 @@ impl ClientError {
             Self::Gateway(failure) => failure.reason.is_transient(),
             Self::Refused { refusal, .. } => matches!(refusal, Refusal::RetentionExceeded { .. }),
             Self::BufferFull(_)
+            | Self::NoCheckpoint(_)
+            | Self::NoAnswer(_)
             | Self::NoQuorum { .. }
             | Self::CommitPending { .. }
             | Self::Unreadable { .. } => true,

@@ -22,7 +22,8 @@ impl Client {
         self.get_hold(timeline, name)
     }
 
-    /// Gives up the log below `lsn`, and returns the hold. It never moves back.
+    /// Gives up the log below `lsn`, and returns the hold. It never moves back, nor above the end
+    /// of the committed log.
     pub async fn advance_hold(
         &self,
         timeline: TimelineId,
@@ -31,6 +32,8 @@ impl Client {
     ) -> Result<Hold, ClientError> {
         let (name, id) = (hold.name.clone(), hold.id);
         let change = HoldChange::Advance { name, id, lsn };
+        change.check_name()?;
+        self.require_committed(timeline, lsn).await?;
         self.commit_hold_change(timeline, change).await?;
         self.get_hold(timeline, &hold.name)
     }

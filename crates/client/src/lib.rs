@@ -14,6 +14,7 @@ mod page_handover;
 mod page_reader;
 pub mod progress;
 mod reader;
+mod retention;
 mod segment_handover;
 mod sessions;
 mod subscription;
@@ -27,12 +28,15 @@ pub use error::{ClientError, ReplicaError, ReplicaErrors};
 pub use gateway::{GatewayClient, GatewayWriter};
 pub use page_reader::{Page, PageReadError, PageReader};
 pub use reader::{LogReader, ReplicaStates};
+pub use retention::{ExpiryResult, PolicyPreview, TimeLsn};
 pub use sessions::LinkError;
 pub use subscription::{Subscription, SubscriptionItem};
 pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, WriterOptions};
 
 // The types in the signatures above, so that a program depends on this crate alone.
-pub use walbroker_catalog::{Catalog, ConsumerSpec, Hold, TimelineRequest, TimelineSpec};
+pub use walbroker_catalog::{
+    Catalog, ConsumerSpec, Hold, RetentionPolicy, RetentionScope, TimelineRequest, TimelineSpec,
+};
 pub use walbroker_client_core::consumer::{ChangeReason, Chunk, ConsumerEvent, ConsumerSettings};
 pub use walbroker_client_core::pages::{PAGE_SIZE, Record as PageRecord};
 pub use walbroker_client_core::writer::{WriterError, WriterEvent, WriterSettings};
@@ -58,6 +62,7 @@ pub mod internal {
     };
     pub use crate::clock::{Clock, reset_timer};
     pub use crate::pacer::Pacer;
+    pub use crate::retention::limit_to_checkpoints;
     pub use crate::segment_handover::fetch_dependency_report;
     pub use crate::sessions::{SessionOptions, SessionPool};
     pub use crate::writer::RoutedWriter;

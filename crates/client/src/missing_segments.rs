@@ -62,7 +62,7 @@ pub(crate) async fn find_missing_segments(
         .map(|(spec, states)| async move {
             (
                 spec.id,
-                check_timeline(channels, substitute, spec, states).await,
+                check_timeline(channels, substitute, catalog, spec, states).await,
             )
         })
         .buffer_unordered(MAX_PARALLEL_TIMELINE_COUNT);
@@ -105,6 +105,7 @@ async fn find_substitute(
 async fn check_timeline(
     channels: &BTreeMap<NodeId, Channel>,
     substitute: &OnceCell<Option<NodeHealthClient<Channel>>>,
+    catalog: &Catalog,
     spec: TimelineSpec,
     states: ReplicaStates,
 ) -> CheckOutcome {
@@ -117,7 +118,7 @@ async fn check_timeline(
     }
     let mut request = FindMissingSegmentRequest {
         timeline: spec.id.to_string(),
-        start_index: spec.segment_size.get_index(spec.start_lsn).0,
+        start_index: catalog.get_first_segment(&spec).0,
         end_index: spec.segment_size.get_index(trimmed_lsn).0,
     };
     let mut has_substitute = false;

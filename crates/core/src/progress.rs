@@ -193,3 +193,12 @@ impl TimelineView {
             .map(|view| &view.report.progress)
     }
 }
+
+/// An increase of one replica's `commit_lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitSample {
+    pub timeline: TimelineId,
+    /// `None` if the replica is unverified, and so may have lacked earlier commits.
+    pub previous_lsn: Option<Lsn>,
+    pub lsn: Lsn,
+}

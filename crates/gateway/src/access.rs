@@ -17,6 +17,7 @@ pub(crate) enum Access {
     Read,
     Write,
     Create,
+    Expire,
 }
 
 impl Access {
@@ -29,6 +30,7 @@ impl Access {
             (_, Self::Read) => "read",
             (_, Self::Write) => "write",
             (_, Self::Create) => "create",
+            (_, Self::Expire) => "manage the retention of",
         };
         Err(Failure::new(
             Reason::PermissionDenied,

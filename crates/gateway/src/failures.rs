@@ -21,8 +21,14 @@ pub(crate) fn convert_error(error: ClientError) -> Failure {
             CatalogError::UnknownTimeline(timeline) | CatalogError::DeletedTimeline(timeline),
         ) => build_unknown_timeline(*timeline),
         ClientError::Fenced { term, .. } => build_failure(Reason::Fenced).with_term(*term),
+        ClientError::FutureTime | ClientError::Catalog(CatalogError::ZeroMaxAge) => {
+            build_failure(Reason::InvalidArgument)
+        }
         ClientError::Sealed(_) => build_failure(Reason::Sealed),
         ClientError::LogLost { .. } => build_failure(Reason::LogLost),
+        ClientError::AfterEnd { commit_lsn, .. } => {
+            build_failure(Reason::AfterEnd).with_lsn(*commit_lsn)
+        }
         ClientError::Refused {
             refusal: Refusal::BeforeStart { start_lsn },
             ..

@@ -1,14 +1,8 @@
 //! The calls that create, advance and release holds.
 
-use std::time::Duration;
-
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use walbroker_catalog::{CatalogError, Hold, TimelineSpec};
 use walbroker_client::ClientError;
-use walbroker_client::internal::Clock;
-use walbroker_core::flow::{MemoryOwner, TokenBucket};
-use walbroker_core::{Lsn, TenantId};
+use walbroker_core::Lsn;
 use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::v1::{self, HoldRequest};
 
@@ -17,43 +11,6 @@ use crate::failures::convert_error;
 use crate::reads::check_lsn;
 use crate::service::Service;
 
-/// Each change is a catalog commit, which reaches every node.
-const MAX_CHANGES_PER_SECOND: f64 = 10.0;
-const BURST_DURATION: Duration = Duration::from_secs(10);
-
-/// Limits the changes of each tenant.
-pub(crate) struct HoldRates {
-    clock: Clock,
-    buckets: Mutex<FxHashMap<TenantId, TokenBucket>>,
-}
-
-impl HoldRates {
-    pub(crate) fn new() -> Self {
-        Self {
-            clock: Clock::start(),
-            buckets: Mutex::default(),
-        }
-    }
-
-    fn admit_change(&self, caller: &Caller) -> Result<(), Failure> {
-        let MemoryOwner::Tenant(tenant) = caller.get_owner() else {
-            return Ok(());
-        };
-        let mut buckets = self.buckets.lock();
-        let bucket = buckets.entry(tenant).or_default();
-        if bucket.refill_tokens(self.clock.now(), MAX_CHANGES_PER_SECOND, BURST_DURATION) < 1.0 {
-            return Err(Failure::new(
-                Reason::Overloaded,
-                format_args!(
-                    "tenant {tenant} exceeds {MAX_CHANGES_PER_SECOND} changes of holds a second"
-                ),
-            ));
-        }
-        bucket.take_tokens(1.0);
-        Ok(())
-    }
-}
-
 impl Service {
     pub(crate) async fn create_named_hold(
         &self,
@@ -61,8 +18,17 @@ impl Service {
         request: HoldRequest,
     ) -> Result<v1::Hold, Failure> {
         let (spec, hold) = self.admit_hold_change(caller, request).await?;
-        check_lsn("hold.lsn", hold.lsn, spec.start_lsn, Lsn(u64::MAX))?;
+        let check_unexpired = || {
+            let first_lsn = self.get_archive_start_lsn(&spec);
+            check_lsn("hold.lsn", hold.lsn, first_lsn, Lsn(u64::MAX))
+        };
+        check_unexpired()?;
         let result = self.client.create_hold(spec.id, &hold.name, hold.lsn).await;
+        // The committer's refusal is only text.
+        if result.is_err() {
+            _ = self.client.get_catalog_client().refresh_catalog().await;
+            check_unexpired()?;
+        }
         Ok(result.map_err(convert_hold_error)?.into())
     }
 
@@ -96,7 +62,7 @@ impl Service {
         request: HoldRequest,
     ) -> Result<(TimelineSpec, Hold), Failure> {
         let spec = self.find_timeline(caller, &request.timeline).await?;
-        self.hold_rates.admit_change(caller)?;
+        self.hold_rates.admit_call(caller)?;
         Ok((spec, request.hold.unwrap_or_default().into()))
     }
 }

@@ -2,13 +2,16 @@
 
 mod access;
 mod calls;
+mod contact;
 mod failures;
 mod holds;
 mod lookups;
 mod metrics;
 mod permits;
+mod rates;
 mod reads;
 mod reports;
+mod retention;
 mod service;
 mod sessions;
 mod settings;
@@ -30,6 +33,7 @@ use walbroker_proto::format_error_chain;
 use walbroker_proto::v1::GatewayReport;
 use walbroker_service::ServiceContext;
 
+use self::contact::Contact;
 use self::lookups::Lookups;
 use self::metrics::Metrics;
 pub use self::settings::GatewaySettings;
@@ -92,7 +96,12 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     let send_reports =
         |broker| reports::send_reports(broker, report.clone(), metrics.clone(), context.clone());
     let reporters = JoinSet::from_iter(settings.brokers.into_iter().map(send_reports));
-    let routes = service::create_routes(client, lookups, writers, metrics, &context);
+    let contact = Contact::default();
+    let probes = contact
+        .clone()
+        .probe_nodes(client.clone(), context.readiness.clone());
+    tokio::spawn(shutdown.clone().run_until_cancelled_owned(probes));
+    let routes = service::create_routes(client, contact, lookups, writers, metrics, &context);
     tracing::info!(%address, "the gateway is listening");
     context.readiness.set_ready(true);
     tokio::select! {

@@ -22,10 +22,11 @@ impl Service {
         let spec = self.find_timeline(&caller, &request.timeline).await?;
         let search = self.client.get_reader().get_commit_lsn(spec.id);
         let commit_lsn = search.await.map_err(convert_error)?;
-        let start_lsn = request.start_lsn.map_or(spec.start_lsn, Lsn);
+        let first_lsn = self.get_archive_start_lsn(&spec);
+        let start_lsn = request.start_lsn.map_or(first_lsn, Lsn);
         let end_lsn = request.end_lsn.map_or(commit_lsn, Lsn);
         for (field, lsn) in [("start_lsn", start_lsn), ("end_lsn", end_lsn)] {
-            check_lsn(field, lsn, spec.start_lsn, commit_lsn)?;
+            check_lsn(field, lsn, first_lsn, commit_lsn)?;
         }
         if start_lsn > end_lsn {
             return Err(Failure::new(
@@ -61,7 +62,7 @@ pub(crate) fn check_lsn(
     end_lsn: Lsn,
 ) -> Result<(), Failure> {
     if lsn < start_lsn {
-        let message = format_args!("{field} {lsn} is below the start of the log, {start_lsn}");
+        let message = format_args!("{field} {lsn} is below the first readable LSN, {start_lsn}");
         Err(Failure::new(Reason::BeforeStart, message).with_lsn(start_lsn))
     } else if lsn > end_lsn {
         let message = format_args!("{field} {lsn} is above the end of the log, {end_lsn}");

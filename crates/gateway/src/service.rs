@@ -11,17 +11,20 @@ use walbroker_proto::gateway::{Failure, MAX_MESSAGE_BYTES, Reason};
 use walbroker_proto::v1::gateway_server::{Gateway, GatewayServer};
 use walbroker_proto::v1::{
     AppendBatch, AppendRequest, AppendResponse, AppendResults, CreateTimelineRequest,
-    DescribeTimelineRequest, Hold, HoldRequest, OpenTimelineRequest, OpenTimelineResponse,
-    PingRequest, PingResponse, ReadRequest, ReadResponse, ReleaseHoldResponse, SubscribeRequest,
-    SubscribeResponse, TimelineDescription,
+    DescribeTimelineRequest, ExpireLogRequest, ExpireLogResponse, FindLsnRequest, FindLsnResponse,
+    GetRetentionPolicyResponse, Hold, HoldRequest, OpenTimelineRequest, OpenTimelineResponse,
+    PingRequest, PingResponse, ReadRequest, ReadResponse, ReleaseHoldResponse, RetentionScope,
+    SetRetentionPolicyRequest, SetRetentionPolicyResponse, SubscribeRequest, SubscribeResponse,
+    TimelineDescription,
 };
 use walbroker_proto::{Routes, SessionRequests, Transport, create_stream_response};
 use walbroker_service::ServiceContext;
 
 use crate::access::{Access, Caller};
-use crate::holds::HoldRates;
+use crate::contact::Contact;
 use crate::lookups::Lookups;
 use crate::metrics::Metrics;
+use crate::rates::TenantRates;
 use crate::sessions::start_session;
 use crate::writes::Writers;
 
@@ -29,6 +32,10 @@ use crate::writes::Writers;
 const CALL_MEMORY_BYTES: u64 = 256 << 20;
 /// The task, the HTTP/2 stream and the codec buffers of a call.
 const CALL_BYTES: u64 = 8 << 10;
+/// Each is a catalog commit, which reaches every node.
+const HOLD_CHANGES_PER_SECOND: f64 = 10.0;
+/// Each can take some hundred reads of the store.
+const LOOKUPS_PER_SECOND: f64 = 2.0;
 
 pub(crate) type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -36,18 +43,21 @@ pub(crate) type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 #[derive(Clone)]
 pub(crate) struct Service {
     pub(crate) client: Client,
+    contact: Contact,
     pub(crate) lookups: Arc<Lookups>,
     /// The listener's transport, whose budget holds incomplete requests and unread responses.
     transport: Transport,
     call_memory: MemoryBudget,
     writers: Arc<Writers>,
-    pub(crate) hold_rates: Arc<HoldRates>,
+    pub(crate) hold_rates: Arc<TenantRates>,
+    pub(crate) lookup_rates: Arc<TenantRates>,
     pub(crate) metrics: Metrics,
     pub(crate) shutdown: CancellationToken,
 }
 
 pub(crate) fn create_routes(
     client: Client,
+    contact: Contact,
     lookups: Arc<Lookups>,
     writers: Writers,
     metrics: Metrics,
@@ -55,11 +65,19 @@ pub(crate) fn create_routes(
 ) -> Routes {
     let service = Service {
         client,
+        contact,
         lookups,
         transport: context.transport.clone(),
         call_memory: MemoryBudget::new(CALL_MEMORY_BYTES),
         writers: Arc::new(writers),
-        hold_rates: Arc::new(HoldRates::new()),
+        hold_rates: Arc::new(TenantRates::new(
+            HOLD_CHANGES_PER_SECOND,
+            "changes of holds",
+        )),
+        lookup_rates: Arc::new(TenantRates::new(
+            LOOKUPS_PER_SECOND,
+            "lookups of a time or a policy",
+        )),
         metrics,
         shutdown: context.shutdown.clone(),
     };
@@ -112,10 +130,8 @@ impl Gateway for Service {
         request: Request<CreateTimelineRequest>,
     ) -> Result<Response<TimelineDescription>, Status> {
         let caller = self.admit_call(&request, Access::Create)?;
-        let description = self
-            .create_or_find_timeline(&caller, request.into_inner())
-            .await?;
-        Ok(Response::new(description))
+        let creation = self.create_or_find_timeline(&caller, request.into_inner());
+        Ok(Response::new(self.contact.run_call(creation).await?))
     }
 
     async fn describe_timeline(
@@ -123,10 +139,11 @@ impl Gateway for Service {
         request: Request<DescribeTimelineRequest>,
     ) -> Result<Response<TimelineDescription>, Status> {
         let caller = self.admit_call(&request, Access::Read)?;
-        let spec = self
-            .find_timeline(&caller, &request.get_ref().timeline)
-            .await?;
-        Ok(Response::new(self.describe_spec(&spec).await?))
+        let description = async {
+            let spec = self.find_timeline(&caller, &request.get_ref().timeline);
+            self.describe_spec(&spec.await?).await
+        };
+        Ok(Response::new(self.contact.run_call(description).await?))
     }
 
     async fn open_timeline(
@@ -135,7 +152,7 @@ impl Gateway for Service {
     ) -> Result<Response<OpenTimelineResponse>, Status> {
         let caller = self.admit_call(&request, Access::Write)?;
         let opening = self.writers.open_timeline(caller, request.into_inner());
-        Ok(Response::new(opening.await?))
+        Ok(Response::new(self.contact.run_call(opening).await?))
     }
 
     async fn append(
@@ -144,7 +161,7 @@ impl Gateway for Service {
     ) -> Result<Response<AppendResponse>, Status> {
         let caller = self.admit_call(&request, Access::Write)?;
         let append = self.writers.append_data(caller, request.into_inner());
-        Ok(Response::new(append.await?))
+        Ok(Response::new(self.contact.run_call(append).await?))
     }
 
     async fn append_session(
@@ -159,7 +176,7 @@ impl Gateway for Service {
             requests,
             self.shutdown.clone(),
         );
-        Ok(create_stream_response(responses))
+        Ok(create_stream_response(self.contact.limit_stream(responses)))
     }
 
     async fn read(
@@ -167,8 +184,9 @@ impl Gateway for Service {
         request: Request<ReadRequest>,
     ) -> Result<Response<Self::ReadStream>, Status> {
         let caller = self.admit_call(&request, Access::Read)?;
-        let chunks = self.start_read(caller, request.into_inner()).await?;
-        Ok(create_stream_response(chunks))
+        let chunks = self.start_read(caller, request.into_inner());
+        let chunks = self.contact.run_call(chunks).await?;
+        Ok(create_stream_response(self.contact.limit_stream(chunks)))
     }
 
     async fn subscribe(
@@ -177,19 +195,20 @@ impl Gateway for Service {
     ) -> Result<Response<Self::SubscribeStream>, Status> {
         let caller = self.admit_call(&request, Access::Read)?;
         let responses = self.start_subscription(caller, request.into_inner());
-        Ok(create_stream_response(responses.await?))
+        let responses = self.contact.run_call(responses).await?;
+        Ok(create_stream_response(self.contact.limit_stream(responses)))
     }
 
     async fn create_hold(&self, request: Request<HoldRequest>) -> Result<Response<Hold>, Status> {
         let caller = self.admit_call(&request, Access::Write)?;
         let change = self.create_named_hold(&caller, request.into_inner());
-        Ok(Response::new(change.await?))
+        Ok(Response::new(self.contact.run_call(change).await?))
     }
 
     async fn advance_hold(&self, request: Request<HoldRequest>) -> Result<Response<Hold>, Status> {
         let caller = self.admit_call(&request, Access::Write)?;
         let change = self.advance_named_hold(&caller, request.into_inner());
-        Ok(Response::new(change.await?))
+        Ok(Response::new(self.contact.run_call(change).await?))
     }
 
     async fn release_hold(
@@ -198,7 +217,43 @@ impl Gateway for Service {
     ) -> Result<Response<ReleaseHoldResponse>, Status> {
         let caller = self.admit_call(&request, Access::Write)?;
         let change = self.release_named_hold(&caller, request.into_inner());
-        change.await?;
+        self.contact.run_call(change).await?;
         Ok(Response::new(ReleaseHoldResponse {}))
+    }
+
+    async fn set_retention_policy(
+        &self,
+        request: Request<SetRetentionPolicyRequest>,
+    ) -> Result<Response<SetRetentionPolicyResponse>, Status> {
+        let caller = self.admit_call(&request, Access::Expire)?;
+        let change = self.change_policy(&caller, request.into_inner());
+        Ok(Response::new(self.contact.run_call(change).await?))
+    }
+
+    async fn get_retention_policy(
+        &self,
+        request: Request<RetentionScope>,
+    ) -> Result<Response<GetRetentionPolicyResponse>, Status> {
+        let caller = self.admit_call(&request, Access::Read)?;
+        let lookup = self.describe_policy(&caller, request.into_inner());
+        Ok(Response::new(self.contact.run_call(lookup).await?))
+    }
+
+    async fn find_lsn(
+        &self,
+        request: Request<FindLsnRequest>,
+    ) -> Result<Response<FindLsnResponse>, Status> {
+        let caller = self.admit_call(&request, Access::Read)?;
+        let lookup = self.look_up_time(&caller, request.into_inner());
+        Ok(Response::new(self.contact.run_call(lookup).await?))
+    }
+
+    async fn expire_log(
+        &self,
+        request: Request<ExpireLogRequest>,
+    ) -> Result<Response<ExpireLogResponse>, Status> {
+        let caller = self.admit_call(&request, Access::Expire)?;
+        let expiry = self.run_expiry(&caller, request.into_inner());
+        Ok(Response::new(self.contact.run_call(expiry).await?))
     }
 }

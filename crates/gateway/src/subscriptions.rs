@@ -40,7 +40,8 @@ impl Service {
                 .await
                 .map_err(convert_error)?,
         };
-        check_lsn("start_lsn", start_lsn, spec.start_lsn, Lsn(u64::MAX))?;
+        let first_lsn = self.get_archive_start_lsn(&spec);
+        check_lsn("start_lsn", start_lsn, first_lsn, Lsn(u64::MAX))?;
         let subscription = reader.subscribe(spec.id, start_lsn).await;
         let subscription = subscription.map_err(convert_error)?;
         self.metrics.subscriptions.inc();

@@ -37,6 +37,7 @@ impl Service {
         let holds = catalog.list_holds(spec.id).into_iter().map(Into::into);
         Ok(TimelineDescription {
             holds: holds.collect(),
+            archive_start_lsn: catalog.get_archive_start_lsn(spec).0,
             ..description
         })
     }
@@ -120,5 +121,6 @@ fn build_description(spec: &TimelineSpec, commit_lsn: Lsn) -> TimelineDescriptio
         commit_lsn: commit_lsn.0,
         is_postgres: spec.is_postgres(),
         holds: Vec::new(),
+        archive_start_lsn: spec.start_lsn.0,
     }
 }

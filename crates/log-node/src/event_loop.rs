@@ -31,7 +31,8 @@ use crate::health::HealthHooks;
 use crate::metrics::Metrics;
 use crate::read_ahead::Prefetcher;
 use crate::removed_disk::{NodeRemoved, is_node_removed};
-use crate::segment_scrubber::{SegmentRequest, SegmentScrubber};
+use crate::retention::RetentionHooks;
+use crate::segment_scrubber::SegmentScrubber;
 use crate::startup::RecoveredNode;
 use crate::tasks::{ReadBatch, Storage};
 
@@ -66,7 +67,7 @@ pub(crate) struct EventLoop {
     publications: Vec<(TimelineId, Progress)>,
     publication_time: Instant,
     health: HealthHooks,
-    segment_requests: Option<mpsc::Receiver<SegmentRequest>>,
+    retention: Option<RetentionHooks>,
     tick_time: tokio::time::Instant,
     timer: Option<Pin<Box<Sleep>>>,
     pacer: Pacer,
@@ -139,7 +140,7 @@ impl EventLoop {
             catalog,
             catalog_versions,
             health: HealthHooks::new(settings, metrics.health.clone(), inspections),
-            segment_requests: None,
+            retention: None,
             disk,
             tasks: JoinSet::new(),
             read_batch: ReadBatch::default(),
@@ -159,14 +160,15 @@ impl EventLoop {
     pub(crate) fn create_segment_checks(
         &mut self,
         settings: &LogNodeSettings,
+        mut retention: RetentionHooks,
     ) -> impl Future<Output = ()> + use<> {
-        let (sender, receiver) = mpsc::channel(1);
-        self.segment_requests = Some(receiver);
+        retention.handle_tick(&mut self.node);
+        let queries = self.retention.insert(retention).queries.clone();
         let (storage, problems) = (self.storage.clone(), &self.health.problems);
         let scrubber = SegmentScrubber::new(
             self.catalog.clone(),
             settings.data_directory.clone(),
-            sender,
+            queries,
         );
         futures::future::join(
             storage.drain_detached_segments(problems.clone()),
@@ -273,8 +275,8 @@ impl EventLoop {
         for session in self.sessions.close_stalled_sessions() {
             self.node.close_session(SessionId(session));
         }
-        if let Some(Ok(request)) = self.segment_requests.as_mut().map(mpsc::Receiver::try_recv) {
-            _ = request.send(self.node.list_trimmed_segments());
+        if let Some(retention) = &mut self.retention {
+            retention.handle_tick(&mut self.node);
         }
         let queries = self.progress.take_queries().into_iter();
         for (spec, progress) in queries.filter_map(|id| self.node.find_idle_report(id)) {
@@ -431,6 +433,9 @@ impl EventLoop {
                 if let Event::AlarmRaised { timeline, alarm } = event {
                     tracing::error!(%timeline, %alarm, "alarm");
                 }
+                self.retention
+                    .iter()
+                    .for_each(|hooks| hooks.handle_event(&event));
                 self.metrics.count_event(&event);
                 self.context.event_log.record_event(&event);
             }

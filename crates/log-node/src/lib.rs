@@ -13,6 +13,7 @@ mod read_ahead;
 mod registration_file;
 mod removed_disk;
 mod replacement;
+mod retention;
 mod segment_scrubber;
 mod settings;
 mod startup;
@@ -41,6 +42,7 @@ use crate::event_loop::EventLoop;
 use crate::metrics::Metrics;
 use crate::peer_reader::PeerReader;
 use crate::registration_file::RegistrationFile;
+use crate::retention::RetentionHooks;
 pub use crate::settings::LogNodeSettings;
 pub use crate::store_recovery::{StoreRecovery, recover_store};
 
@@ -214,6 +216,12 @@ async fn run_incarnation(
         &settings.store,
         recovered.catalog.clone(),
     );
+    let (retention, retention_service, time_recorder) = RetentionHooks::start(
+        settings.fleet.id,
+        recovered.catalog.clone(),
+        context.transport.clone(),
+        context.shutdown.clone(),
+    );
     let mut event_loop = EventLoop::new(
         settings,
         context,
@@ -223,12 +231,13 @@ async fn run_incarnation(
         sessions,
         inspections,
     )?;
-    let segment_checks = event_loop.create_segment_checks(settings);
+    let segment_checks = event_loop.create_segment_checks(settings, retention);
     let _segment_task = AbortOnDropHandle::new(tokio::spawn(
         (context.shutdown.clone()).run_until_cancelled_owned(segment_checks),
     ));
     event_loop.set_stall_flag(server.get_stall_flag());
-    server.set_routes(session_routes.grpc.add_service(health_service));
+    let routes = session_routes.grpc.add_service(health_service);
+    server.set_routes(routes.add_service(retention_service));
     context.readiness.set_ready(true);
     let result = tokio::select! {
         biased;
@@ -237,6 +246,8 @@ async fn run_incarnation(
     };
     // The next incarnation binds the same address.
     server.abort_serving().await;
+    // The last write counter follows the last window.
+    time_recorder.await?;
     loop_end.cancel();
     guard_task.await??;
     result

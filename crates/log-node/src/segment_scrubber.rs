@@ -6,36 +6,26 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tokio::sync::{mpsc, oneshot};
 use walbroker_core::{SegmentIndex, TimelineId};
 use walbroker_health::Cause;
+use walbroker_log_node_core::LogNode;
 use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{
     CatalogClient, StoreError, read_incomplete_timelines, write_incomplete_timelines,
 };
 
 use crate::health::TaskProblems;
+use crate::retention::NodeQueries;
 
 /// Each interval costs one listing, and one GET while a segment is missing.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
 type TrimmedSegments = Vec<(TimelineId, Range<SegmentIndex>)>;
-/// Asks the event loop for [`walbroker_log_node_core::LogNode::list_trimmed_segments`].
-pub(crate) type SegmentRequest = oneshot::Sender<TrimmedSegments>;
-
-/// Returns `None` once the event loop has ended.
-async fn request_trimmed_segments(
-    requests: &mpsc::Sender<SegmentRequest>,
-) -> Option<TrimmedSegments> {
-    let (sender, receiver) = oneshot::channel();
-    requests.send(sender).await.ok()?;
-    receiver.await.ok()
-}
 
 pub(crate) struct SegmentScrubber {
     catalog: CatalogClient,
     data_directory: PathBuf,
-    requests: mpsc::Sender<SegmentRequest>,
+    queries: NodeQueries,
     /// What the current pass has not listed yet, in random order.
     unchecked: TrimmedSegments,
     /// Listed without a delay: the timelines that an earlier process found incomplete, and those
@@ -49,12 +39,12 @@ impl SegmentScrubber {
     pub(crate) fn new(
         catalog: CatalogClient,
         data_directory: PathBuf,
-        requests: mpsc::Sender<SegmentRequest>,
+        queries: NodeQueries,
     ) -> Self {
         Self {
             catalog,
             data_directory,
-            requests,
+            queries,
             unchecked: Vec::new(),
             urgent: Vec::new(),
             incomplete: BTreeMap::new(),
@@ -64,16 +54,17 @@ impl SegmentScrubber {
     /// Returns once the event loop has ended.
     pub(crate) async fn scrub_segments(mut self, problems: TaskProblems) -> Option<()> {
         let mut saved_timelines = read_incomplete_timelines(&self.data_directory);
-        self.urgent = request_trimmed_segments(&self.requests).await?;
+        self.urgent = self
+            .queries
+            .query_node(LogNode::list_trimmed_segments)
+            .await?;
         self.urgent
             .retain(|(timeline, _)| saved_timelines.contains(timeline));
         loop {
             if let Err(error) = self.check_next_segments().await {
                 tracing::warn!(%error, "cannot look for missing segments");
             }
-            let catalog = self.catalog.get_catalog();
-            self.incomplete
-                .retain(|&timeline, _| catalog.get_timeline(timeline).is_some());
+            self.skip_unneeded_segments().await;
             let details = (self.incomplete.iter())
                 .map(|(&timeline, range)| (timeline, format!("segment {}", range.start)));
             problems.set_problems(Cause::SegmentMissing, details.collect());
@@ -88,12 +79,32 @@ impl SegmentScrubber {
             }
             tokio::time::sleep(SCRUB_INTERVAL).await;
             if self.unchecked.is_empty() {
-                self.unchecked = request_trimmed_segments(&self.requests).await?;
+                self.unchecked = self
+                    .queries
+                    .query_node(LogNode::list_trimmed_segments)
+                    .await?;
                 self.unchecked
                     .retain(|(timeline, _)| !self.incomplete.contains_key(timeline));
                 self.unchecked.shuffle(&mut rand::rng());
             }
         }
+    }
+
+    /// Forgets the missing segments that are deleted or expired. The catalog gives a segment up before
+    /// it goes, so a version that is read after the listing explains every such absence.
+    async fn skip_unneeded_segments(&mut self) {
+        if self.incomplete.is_empty() {
+            return;
+        }
+        let refresh = tokio::time::timeout(SCRUB_INTERVAL, self.catalog.refresh_catalog());
+        _ = refresh.await;
+        let catalog = self.catalog.get_catalog();
+        let is_unneeded = |&timeline: &TimelineId, range: &mut Range<SegmentIndex>| {
+            let spec = catalog.get_timeline(timeline);
+            spec.is_none_or(|spec| range.start < catalog.get_first_segment(&spec))
+        };
+        self.urgent
+            .extend(self.incomplete.extract_if(.., is_unneeded));
     }
 
     async fn check_next_segments(&mut self) -> Result<(), StoreError> {
@@ -117,10 +128,15 @@ impl SegmentScrubber {
                 &mut self.unchecked
             };
             if let Some((timeline, range)) = queue.last_mut() {
-                if store
-                    .skip_stored_segments(*timeline, range)
-                    .await?
-                    .is_some()
+                let catalog = self.catalog.get_catalog();
+                range.start = catalog.get_timeline(*timeline).map_or(range.end, |spec| {
+                    range.start.max(catalog.get_first_segment(&spec))
+                });
+                if !range.is_empty()
+                    && store
+                        .skip_stored_segments(*timeline, range)
+                        .await?
+                        .is_some()
                 {
                     self.incomplete.extend(queue.pop());
                 } else if range.is_empty() {

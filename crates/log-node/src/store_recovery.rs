@@ -14,6 +14,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use walbroker_catalog::Catalog;
+use walbroker_core::progress::NodeRole;
 use walbroker_core::storage::{StoredState, TailId};
 use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_node_core::{
@@ -23,8 +24,8 @@ use walbroker_log_store::LogReader;
 use walbroker_remote_store::keys::format_segment_prefix;
 use walbroker_remote_store::{
     CreateOutcome, DetachedFile, DetachedFiles, HistoryFile, RemoteStore, StoreError, StoredObject,
-    read_cached_catalog, read_initial_extents, retry_transient, write_cached_catalog,
-    write_incomplete_timelines, write_tail_substitution,
+    read_cached_catalog, read_initial_extents, request_full_sweep, retry_transient,
+    write_cached_catalog, write_incomplete_timelines, write_tail_substitution,
 };
 
 use crate::LogNodeSettings;
@@ -35,6 +36,8 @@ const MAX_PARALLEL_TIMELINES: usize = 16;
 const MAX_PARALLEL_REQUESTS: usize = 8;
 /// Each holds one segment in memory.
 const MAX_PARALLEL_UPLOADS: usize = 16;
+/// The nodes that list the whole store for garbage afterwards.
+const FULL_SWEEP_NODE_COUNT: usize = 3;
 
 type TimelineSummaries = BTreeMap<TimelineId, Vec<ReplicaSummary>>;
 
@@ -139,7 +142,7 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         .recover_detached_segments(&detached, &detached_summaries)
         .await;
     let results: Vec<_> = stream::iter(&replicas)
-        .map(|replica| uploader.recover_replica(replica))
+        .map(|replica| uploader.recover_replica(&catalog, replica))
         .buffered(MAX_PARALLEL_TIMELINES)
         .try_collect()
         .await?;
@@ -158,6 +161,14 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         .map(|(timeline, _)| *timeline)
         .collect();
     write_incomplete_timelines(&settings.data_directory, &timelines).await?;
+    // The backup has brought back what was deleted or has expired since.
+    if catalog
+        .iter_active_nodes(NodeRole::LogNode)
+        .take(FULL_SWEEP_NODE_COUNT)
+        .any(|spec| spec.id == node)
+    {
+        request_full_sweep(&cache_directory)?;
+    }
     // Last, because the node trims again as soon as it accepts the store.
     let position = catalog.get_position();
     write_cached_catalog(cache_directory, scope, catalog).await?;
@@ -327,12 +338,16 @@ impl Uploader {
         })
     }
 
-    async fn recover_replica(&self, replica: &StoredReplica) -> anyhow::Result<StoreRecovery> {
+    async fn recover_replica(
+        &self,
+        catalog: &Catalog,
+        replica: &StoredReplica,
+    ) -> anyhow::Result<StoreRecovery> {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
         let prefix = format_segment_prefix(timeline);
         let listing = retry_transient(|| self.store.list_objects(&prefix)).await?;
         let mut recovery = StoreRecovery::default();
-        let indexes = segment_size.get_index(replica.spec.start_lsn).0
+        let indexes = catalog.get_first_segment(&replica.spec).0
             ..=segment_size.get_index(replica.get_recovery_end_lsn()).0;
         let mut results = stream::iter(indexes.map(SegmentIndex))
             .map(|index| {

@@ -15,6 +15,8 @@ mod health;
 
 pub mod log;
 
+pub mod retention;
+
 mod transport;
 
 pub use transport::*;

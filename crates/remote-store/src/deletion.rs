@@ -13,13 +13,19 @@ impl RemoteStore {
         let object_count = objects.len();
         self.delete_objects(objects.into_iter().map(|object| object.key).collect())
             .await?;
+        self.remove_directory(prefix).await?;
+        Ok(object_count)
+    }
+
+    /// Removes what a directory store keeps of `prefix` once its objects are deleted.
+    pub(crate) async fn remove_directory(&self, prefix: &str) -> Result<(), StoreError> {
         if let Some(path) = self.get_directory().map(|directory| directory.join(prefix))
             && let Err(cause) = tokio::fs::remove_dir_all(&path).await
             && cause.kind() != std::io::ErrorKind::NotFound
         {
             return Err(StoreError::Io { path, cause });
         }
-        Ok(object_count)
+        Ok(())
     }
 
     /// Deletes those of `keys` that exist. A transient error ends the call, and any other error is

@@ -53,6 +53,7 @@ impl RemoteStore {
                 PROBES_PREFIX,
                 SEGMENTS_PREFIX,
                 TAILS_PREFIX,
+                crate::keys::TIMES_PREFIX,
             ];
             let entries = prefixes
                 .iter()

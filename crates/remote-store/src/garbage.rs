@@ -1,29 +1,35 @@
-//! Deletes the segments of deleted timelines and the tails of removed nodes.
+//! Deletes expired segments, the segments of deleted timelines and the objects of removed nodes.
 //!
-//! Only a tombstone or [`NodeState::Removed`] permits a deletion, never absence from the catalog.
-//! Both are final, so a stale or paused collector deletes nothing that is needed. They hold only
-//! for a store that has their batch, which each round of deletions checks first.
+//! Only a tombstone, an `archive_start_lsn` or [`NodeState::Removed`] permits a deletion, never absence
+//! from the catalog. None is revoked while a node runs, so a stale or paused collector deletes nothing
+//! that is needed. They hold only for a store that has their batch, which each round checks first.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep};
-use walbroker_catalog::{CatalogPosition, NodeState};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use itertools::Itertools;
+use tokio::time::{sleep, timeout};
+use walbroker_catalog::{Catalog, NodeState};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, TimelineId};
+use walbroker_retention_core::{Garbage, Sweep};
 
-use crate::keys::{SEGMENTS_PREFIX, TAILS_PREFIX, format_segment_prefix, format_tail_prefix};
+use crate::catalog::{SweepOutcome, SweepQueue};
+use crate::keys::{
+    SEGMENTS_PREFIX, TAILS_PREFIX, TIMES_PREFIX, format_segment_key, format_segment_prefix,
+};
 use crate::{CatalogClient, CatalogScope, RemoteStore, StoreError};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
-const RETRY_DELAY: Duration = Duration::from_secs(5);
-const PENDING_UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
-/// The mean interval at which some node of the fleet runs [`CatalogClient::collect_garbage`].
-const FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
-/// Keeps a mass deletion from competing with uploads for the store.
-const MAX_SWEEPS_PER_TICK: usize = 100;
-const MAX_PARALLEL_SWEEPS: usize = 4;
+/// A sweep takes up to four round trips, so a node frees 200 timelines a second at 40 ms each.
+const MAX_PARALLEL_SWEEPS: usize = 32;
+/// The mean interval at which some node of a small fleet runs [`CatalogClient::collect_garbage`].
+const MIN_FULL_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+/// Keeps the rate of a full sweep's requests from growing with the fleet.
+const FULL_SWEEP_INTERVAL_PER_TIMELINE: Duration = Duration::from_millis(100);
+const FULL_SWEEP_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 impl CatalogClient {
     /// Frees objects on behalf of a log node, and never completes. Without a cache directory it
@@ -31,100 +37,144 @@ impl CatalogClient {
     pub fn run_garbage_collector(&self) -> impl Future<Output = ()> + Send + use<> {
         let client = self.clone();
         async move {
-            loop {
-                sleep(TICK_INTERVAL).await;
-                if let Err(error) = client.run_due_sweeps().await {
-                    tracing::warn!(%error, "cannot delete unused objects");
+            let prune_uploads = async {
+                loop {
+                    sleep(TICK_INTERVAL).await;
+                    let pending_uploads = client.get_store().get_pending_uploads();
+                    pending_uploads.remove_expired_entries();
                 }
+            };
+            tokio::join!(client.run_sweeps(), client.run_full_sweeps(), prune_uploads);
+        }
+    }
+
+    /// Starts the next sweep as soon as one ends, so that a hanging request delays no other.
+    async fn run_sweeps(&self) {
+        let (mut tasks, mut outcomes) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            let (ended, free_count) = (outcomes.split_off(0), MAX_PARALLEL_SWEEPS - tasks.len());
+            let exchange =
+                self.access_sweeps(move |queue| queue.exchange_sweeps(ended, free_count));
+            let sweeps = exchange.await.unwrap_or_default();
+            if !sweeps.is_empty() {
+                // A sweep is queued before its version is published, but not before the head has it.
+                let follower = self.find_follower().expect("a collector has the store");
+                let catalog = follower.get_head();
+                let position = catalog.get_position();
+                let check = self.get_store().check_catalog_position(position);
+                let check = check.map_err(Arc::new).shared();
+                let run_sweep = |sweep| self.run_sweep(sweep, catalog.clone(), check.clone());
+                tasks.extend(sweeps.into_iter().map(run_sweep));
+            }
+            match timeout(TICK_INTERVAL, tasks.next()).await {
+                Ok(None) => sleep(TICK_INTERVAL).await,
+                result => outcomes.extend(result.ok().flatten()),
+            }
+            outcomes.extend(std::iter::from_fn(|| tasks.next().now_or_never()?));
+        }
+    }
+
+    async fn run_sweep(
+        &self,
+        sweep: Sweep,
+        catalog: Arc<Catalog>,
+        position_check: impl Future<Output = Result<(), Arc<StoreError>>>,
+    ) -> (Sweep, SweepOutcome) {
+        let (store, timeline) = (self.get_store(), sweep.garbage.get_timeline());
+        let had_pending_upload = store.get_pending_uploads().contains(timeline);
+        let deletion = async {
+            position_check.await?;
+            store
+                .delete_garbage(&catalog, sweep.garbage)
+                .map_err(Arc::new)
+                .await
+        };
+        let outcome = match deletion.await {
+            Ok(_) => SweepOutcome::Finished {
+                has_pending_upload: had_pending_upload
+                    || store.get_pending_uploads().contains(timeline),
+            },
+            Err(error) => {
+                tracing::warn!(%timeline, %error, "cannot delete expired or deleted segments");
+                SweepOutcome::Failed
+            }
+        };
+        (sweep, outcome)
+    }
+
+    async fn run_full_sweeps(&self) {
+        if let Some(Some(path)) = self
+            .access_sweeps(SweepQueue::find_full_sweep_request)
+            .await
+        {
+            while let Err(error) = self.collect_garbage().await {
+                tracing::warn!(%error, "cannot delete unused objects");
+                sleep(FULL_SWEEP_RETRY_DELAY).await;
+            }
+            // A file that stays only repeats the sweep.
+            _ = tokio::fs::remove_file(path).await;
+        }
+        loop {
+            sleep(TICK_INTERVAL).await;
+            let interval = FULL_SWEEP_INTERVAL_PER_TIMELINE
+                .mul_f64(self.get_catalog().get_timeline_count() as f64)
+                .max(MIN_FULL_SWEEP_INTERVAL);
+            let result = if self.draw_turn(interval) {
+                self.collect_garbage().await
+            } else if self.draw_turn(MIN_FULL_SWEEP_INTERVAL) {
+                self.delete_removed_tails().await
+            } else {
+                continue;
+            };
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot delete unused objects");
             }
         }
     }
 
-    async fn run_due_sweeps(&self) -> Result<(), StoreError> {
-        self.get_store()
-            .get_pending_uploads()
-            .remove_expired_entries();
-        let sweeps = self
-            .access_sweeps(|queue| queue.list_due_sweeps(MAX_SWEEPS_PER_TICK))
-            .await;
-        if let Some(sweeps) = sweeps.filter(|sweeps| !sweeps.is_empty()) {
-            self.sweep_timelines(sweeps).await;
-        }
-        if self.is_full_sweep_due() {
-            self.collect_garbage().await?;
-        }
-        Ok(())
-    }
-
-    /// Runs `sweeps`, and schedules those again that failed or may have preceded an upload.
-    async fn sweep_timelines(&self, sweeps: Vec<(Instant, TimelineId)>) {
-        let store = self.get_store();
-        let prefixes = sweeps
-            .iter()
-            .map(|&(_, timeline)| format_segment_prefix(timeline))
-            .collect();
-        // A sweep is queued before its version is published, but not before the head has it.
-        let follower = self.find_follower().expect("a collector has the store");
-        let results = store
-            .delete_prefixes(follower.get_head().get_position(), prefixes)
-            .await;
-        let results = results.unwrap_or_else(|error| vec![Err(error)]);
-        if let Some(error) = results.iter().find_map(|result| result.as_ref().err()) {
-            tracing::warn!(%error, "cannot delete the segments of a deleted timeline");
-        }
-        let outcomes: Vec<_> = (sweeps.into_iter().enumerate())
-            .map(|(index, sweep @ (_, timeline))| {
-                let is_pending = store.get_pending_uploads().contains(timeline);
-                let delay = is_pending.then_some(PENDING_UPLOAD_SWEEP_INTERVAL);
-                match results.get(index) {
-                    Some(Ok(_)) => (sweep, delay),
-                    _ => (sweep, Some(RETRY_DELAY)),
-                }
-            })
-            .collect();
-        self.access_sweeps(move |queue| queue.finish_sweeps(&outcomes))
-            .await;
-    }
-
-    /// A random draw needs no coordination, and no timer that a restart would reset.
-    fn is_full_sweep_due(&self) -> bool {
+    /// Returns true for some node once per `interval`, on average. A random draw needs no
+    /// coordination, and no timer that a restart would reset.
+    fn draw_turn(&self, interval: Duration) -> bool {
         let node_count = self
             .get_catalog()
             .iter_active_nodes(NodeRole::LogNode)
             .count()
             .max(1);
-        rand::random_bool(TICK_INTERVAL.div_duration_f64(FULL_SWEEP_INTERVAL) / node_count as f64)
+        rand::random_bool(TICK_INTERVAL.div_duration_f64(interval) / node_count as f64)
     }
 
-    /// Lists the store, deletes all objects of deleted timelines and removed nodes, and returns
-    /// their number. It finds uploads that landed any time after the deletion.
+    /// Lists the store, deletes all expired segments and all objects of deleted timelines and removed
+    /// nodes, and returns their number. It finds what every member of a timeline has missed.
     pub async fn collect_garbage(&self) -> Result<usize, StoreError> {
         let store = self.get_store();
-        let mut timelines = store.list_directories(SEGMENTS_PREFIX).await?;
         store.remove_staging_files().await;
         let mut catalog = self.get_catalog();
         // Unlike a node's own catalog, a loaded one is not verified.
         if catalog.get_scope() != CatalogScope::All {
             catalog = Arc::new(store.load_catalog(CatalogScope::All).await?);
         }
-        let position = catalog.get_position();
-        let ids = timelines.iter().filter_map(|name| name.parse().ok());
-        let catalog = store.load_tombstones(&catalog, ids.collect()).await?;
-        timelines.retain(|name| {
-            name.parse()
-                .is_ok_and(|timeline| catalog.is_deleted(timeline))
-        });
-        drop(catalog);
-        let prefixes = timelines
-            .iter()
-            .map(|name| format!("{SEGMENTS_PREFIX}{name}/"))
-            .collect();
-        let mut results = store.delete_prefixes(position, prefixes).await?;
+        let (mut start_key, mut results) = (format!("{SEGMENTS_PREFIX}0"), Vec::new());
+        loop {
+            let page = store.list_page(SEGMENTS_PREFIX, &start_key).await?;
+            store.check_catalog_position(catalog.get_position()).await?;
+            let garbage = store.find_garbage(&catalog, &page.keys).await?;
+            let deletions = stream::iter(garbage)
+                .map(|garbage| store.delete_garbage(&catalog, garbage))
+                .buffer_unordered(MAX_PARALLEL_SWEEPS);
+            results.push(deletions.collect::<Vec<_>>().await.into_iter().sum());
+            let Some(last_key) = page.keys.last().filter(|_| !page.is_last) else {
+                break;
+            };
+            // A timeline's first key shows whether it has garbage.
+            start_key = parse_timeline(last_key).map_or(last_key.clone(), |timeline| {
+                format_segment_prefix(timeline) + "z"
+            });
+        }
         results.push(self.delete_removed_tails().await);
         results.into_iter().sum()
     }
 
-    /// Deletes the tail objects of removed nodes, and returns their number.
+    /// Deletes the tail objects and commit times of removed nodes, and returns their number.
     pub async fn delete_removed_tails(&self) -> Result<usize, StoreError> {
         let (store, catalog) = (self.get_store(), self.get_catalog());
         let is_removed = |node: &NodeId| {
@@ -132,29 +182,82 @@ impl CatalogClient {
                 .get_node(*node)
                 .is_some_and(|spec| spec.state == NodeState::Removed)
         };
-        let names = store.list_directories(TAILS_PREFIX).await?;
-        let prefixes = names
-            .iter()
-            .filter_map(|name| name.parse().ok())
-            .filter(is_removed)
-            .map(format_tail_prefix)
-            .collect();
-        let results = store.delete_prefixes(catalog.get_position(), prefixes);
-        results.await?.into_iter().sum()
+        let mut prefixes = Vec::new();
+        for prefix in [TAILS_PREFIX, TIMES_PREFIX] {
+            let names = store.list_directories(prefix).await?;
+            let nodes = names.iter().filter_map(|name| name.parse().ok());
+            prefixes.extend(
+                nodes
+                    .filter(is_removed)
+                    .map(|node| format!("{prefix}{node}/")),
+            );
+        }
+        store.check_catalog_position(catalog.get_position()).await?;
+        let mut results = Vec::new();
+        for prefix in prefixes {
+            results.push(store.delete_prefix(&prefix).await);
+        }
+        results.into_iter().sum()
     }
 }
 
+fn parse_timeline(key: &str) -> Option<TimelineId> {
+    let (name, _) = key.strip_prefix(SEGMENTS_PREFIX)?.split_once('/')?;
+    name.parse().ok()
+}
+
+/// Returns whether `key` belongs to an expired segment. Every such key begins with the segment's.
+fn is_expired(catalog: &Catalog, key: &str) -> bool {
+    let spec = parse_timeline(key).and_then(|timeline| catalog.get_timeline(timeline));
+    spec.is_some_and(|spec| {
+        let [first_key, end_key] = [spec.start_lsn, catalog.get_archive_start_lsn(&spec)]
+            .map(|lsn| format_segment_key(spec.id, spec.segment_size.get_index(lsn)));
+        (first_key.as_str()..end_key.as_str()).contains(&key)
+    })
+}
+
 impl RemoteStore {
-    /// Returns the number of deleted objects for each of `prefixes`, which are unused at `position`.
-    async fn delete_prefixes(
+    /// Returns the garbage to which some of the sorted `keys` belong.
+    async fn find_garbage(
         &self,
-        position: CatalogPosition,
-        prefixes: Vec<String>,
-    ) -> Result<Vec<Result<usize, StoreError>>, StoreError> {
-        self.check_catalog_position(position).await?;
-        let results = stream::iter(prefixes)
-            .map(|prefix| async move { self.delete_prefix(&prefix).await })
-            .buffered(MAX_PARALLEL_SWEEPS);
-        Ok(results.collect().await)
+        catalog: &Catalog,
+        keys: &[String],
+    ) -> Result<Vec<Garbage>, StoreError> {
+        let timelines = Vec::from_iter(keys.iter().filter_map(|key| parse_timeline(key)).dedup());
+        let tombstones = self.load_tombstones(catalog, timelines.clone()).await?;
+        let is_deleted = |timeline: &TimelineId| tombstones.is_deleted(*timeline);
+        let deleted = timelines.into_iter().filter(is_deleted);
+        let expired_keys = keys.iter().filter(|key| is_expired(catalog, key));
+        let expired = expired_keys.filter_map(|key| parse_timeline(key)).dedup();
+        let deleted = deleted.map(Garbage::DeletedTimeline);
+        Ok(deleted.chain(expired.map(Garbage::ExpiredLog)).collect())
+    }
+
+    /// Returns the number of deleted objects. The store has the batch of `catalog`.
+    async fn delete_garbage(
+        &self,
+        catalog: &Catalog,
+        garbage: Garbage,
+    ) -> Result<usize, StoreError> {
+        let prefix = format_segment_prefix(garbage.get_timeline());
+        let (mut start_key, mut object_count) = (format!("{prefix}0"), 0);
+        loop {
+            let mut page = self.list_page(&prefix, &start_key).await?;
+            let listed_count = page.keys.len();
+            if let Garbage::ExpiredLog(_) = garbage {
+                page.keys.retain(|key| is_expired(catalog, key));
+            }
+            let has_more = !page.is_last && page.keys.len() == listed_count;
+            start_key = page.keys.last().cloned().unwrap_or_default();
+            object_count += page.keys.len();
+            self.delete_objects(page.keys).await?;
+            if !has_more {
+                break;
+            }
+        }
+        if let Garbage::DeletedTimeline(_) = garbage {
+            self.remove_directory(&prefix).await?;
+        }
+        Ok(object_count)
     }
 }

@@ -17,6 +17,8 @@ pub const PROBES_PREFIX: &str = "probes/";
 pub const SEGMENTS_PREFIX: &str = "segments/";
 /// The prefix of offloaded incomplete segments.
 pub const TAILS_PREFIX: &str = "tails/";
+/// The prefix of the log nodes' commit times.
+pub const TIMES_PREFIX: &str = "times/";
 
 /// Version 0.2.0 writes snapshots without the batch extension to `catalog/snapshots/`.
 pub(crate) const SNAPSHOTS_PREFIX: &str = "catalog/snapshots-v2/";
@@ -32,6 +34,10 @@ pub(crate) fn format_snapshot_key(version: CatalogVersion) -> String {
 
 pub(crate) fn format_probe_key(node: NodeId) -> String {
     format!("{PROBES_PREFIX}node-{node}")
+}
+
+pub(crate) fn format_times_prefix(node: NodeId) -> String {
+    format!("{TIMES_PREFIX}{node}/")
 }
 
 /// Returns the prefix of all segments of `timeline`.

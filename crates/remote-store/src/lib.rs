@@ -50,6 +50,7 @@ cfg_if::cfg_if! {
         mod garbage;
         mod history_file;
         mod identity;
+        mod key_pages;
         pub mod keys;
         #[cfg(test)]
         mod mock_store;
@@ -65,15 +66,17 @@ cfg_if::cfg_if! {
         mod segments;
         mod settings;
         mod store;
+        mod store_times;
         mod suspension;
         mod tail_deletion;
         mod tail_index;
         mod tails;
+        mod time_windows;
         mod upload_checksums;
         mod write_counter;
 
         pub use adoption::AdoptionSource;
-        pub use catalog::{CatalogFollower, initialize_cluster, read_cached_catalog, write_cached_catalog};
+        pub use catalog::{CatalogFollower, initialize_cluster, read_cached_catalog, request_full_sweep, write_cached_catalog};
         pub use connections::get_max_request_count;
         pub use detached_files::{DetachedFile, DetachedFiles, DetachedSegments};
         pub use digests::ObjectReference;

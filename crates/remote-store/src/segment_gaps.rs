@@ -17,8 +17,6 @@ const ENVELOPE: Envelope = Envelope {
     magic: *b"WBIT",
     version: 1,
 };
-/// The size of one page of an S3 listing.
-const MAX_LISTED_KEY_COUNT: usize = 1000;
 
 impl RemoteStore {
     /// Returns the end of the last stored segment of a timeline whose log ends at `end_lsn`.
@@ -45,18 +43,14 @@ impl RemoteStore {
         segments: &mut Range<SegmentIndex>,
     ) -> Result<Option<SegmentIndex>, StoreError> {
         let prefix = format_segment_prefix(timeline);
-        // A directory lists in no order, so it has no pages.
-        let keys = if self.get_directory().is_some() {
-            let objects = self.list_objects(&prefix).await?;
-            objects.into_iter().map(|object| object.key).collect()
-        } else {
-            let start_key = (segments.start.0.checked_sub(1))
-                .map_or(format!("{prefix}0"), |index| {
-                    format_segment_key(timeline, SegmentIndex(index))
-                });
-            self.list_keys_after(&prefix, &start_key, MAX_LISTED_KEY_COUNT)
-                .await?
-        };
+        let start_key = segments
+            .start
+            .0
+            .checked_sub(1)
+            .map_or(format!("{prefix}0"), |index| {
+                format_segment_key(timeline, SegmentIndex(index))
+            });
+        let keys = self.list_page(&prefix, &start_key).await?.keys;
         let listed = BTreeSet::from_iter(keys.iter().filter_map(|key| parse_segment_key(key)));
         while listed.contains(&(timeline, segments.start)) {
             segments.start = segments.start.next();

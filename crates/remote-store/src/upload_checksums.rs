@@ -29,6 +29,12 @@ const MAX_INLINE_BYTES: usize = 64 << 10;
 /// AWS reserves these suffixes for directory buckets and their access points, which take no `Content-MD5`.
 const DIRECTORY_BUCKET_SUFFIXES: [&str; 2] = ["--x-s3", "--xa-s3"];
 
+pub(crate) fn is_directory_bucket(bucket: &str) -> bool {
+    DIRECTORY_BUCKET_SUFFIXES
+        .iter()
+        .any(|suffix| bucket.ends_with(suffix))
+}
+
 /// An extension of a PUT, which is then sent with this body instead of the one that its checksum covers.
 #[derive(Clone, Debug)]
 pub(crate) struct ReplacementBody(pub(crate) Bytes);
@@ -39,11 +45,7 @@ pub(crate) fn build_client(
     pools: &ConnectionPools,
 ) -> object_store::Result<AmazonS3> {
     let bucket = builder.get_config_value(&AmazonS3ConfigKey::Bucket);
-    let is_directory_bucket = bucket.is_some_and(|bucket| {
-        DIRECTORY_BUCKET_SUFFIXES
-            .iter()
-            .any(|suffix| bucket.ends_with(suffix))
-    });
+    let is_directory_bucket = bucket.is_some_and(|bucket| is_directory_bucket(&bucket));
     if is_directory_bucket {
         builder = builder.with_checksum_algorithm(Checksum::CRC64NVME);
     }

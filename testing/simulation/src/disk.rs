@@ -28,6 +28,9 @@ pub(crate) struct Disk {
     pub(crate) cached_catalog: Rc<Catalog>,
     /// The end of the chain after the last recovery of the store from this disk.
     pub(crate) recovered_version: walbroker_core::CatalogVersion,
+    /// The sweeps that the node owes, and the last catalog version that they cover.
+    pub(crate) unswept_garbage: Vec<walbroker_retention_core::Garbage>,
+    pub(crate) swept_version: walbroker_core::CatalogVersion,
     /// `None` if the next start is unverified.
     pub(crate) marker: Option<Generation>,
     /// The next start finds the disk empty or corrupt. It cannot recognize an old copy.

@@ -26,6 +26,7 @@ impl World {
             .apply_changes([change.clone()])
             .is_ok();
         if is_accepted {
+            self.check_retention_change(&previous, &change);
             self.earlier_catalogs.push(previous);
             self.trace_line(format_args!(
                 "catalog {}: {change:?}",

@@ -40,7 +40,7 @@ pub use host::{
 pub use machines::ReplacedMachine;
 pub use random::{
     FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, GATEWAY_SEEDS, HIBERNATION_SEED_BIT,
-    SUBSCRIBER_SEEDS, SeedResults, ZONE_SEED_BIT, run_seed, run_seeds,
+    RETENTION_SEED_BIT, SUBSCRIBER_SEEDS, SeedResults, ZONE_SEED_BIT, run_seed, run_seeds,
 };
 pub use simulation::{Simulation, SimulationSettings};
 pub use startup::StartupStep;

@@ -38,6 +38,8 @@ pub struct SimulationSettings {
     pub log_node: LogNodeSettings,
     /// Whether the tenant of [`crate::FAULTY_WRITER`] is in `trusted_tenants`.
     pub trusts_tenants: bool,
+    /// Whether log nodes expire log by age, and delete the segments of expired log and deleted timelines.
+    pub has_retention: bool,
     pub consumer: ConsumerSettings,
     pub replacement: ReplacementSettings,
     /// When the operator raises the format level from the lowest to the latest. `None` starts with the latest.
@@ -60,6 +62,7 @@ impl Default for SimulationSettings {
                 ..LogNodeSettings::default()
             },
             trusts_tenants: false,
+            has_retention: false,
             // Low enough that a standby sends both copies and notices.
             consumer: ConsumerSettings {
                 max_copy_rate: 2000,

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use walbroker_catalog::Catalog;
 use walbroker_core::NodeId;
 
-use crate::checker::History;
+use crate::checker::{History, SegmentTimes};
 use crate::disk::Disk;
 use crate::network::{Endpoint, Packet, Socket};
 use crate::process::Input;
@@ -52,6 +52,7 @@ pub(crate) struct World {
     pub(crate) catalog: Rc<Catalog>,
     /// The earlier versions since the last restore, which false 404s can pass off as the latest.
     pub(crate) earlier_catalogs: Vec<Rc<Catalog>>,
+    pub(crate) segment_times: SegmentTimes,
     pub(crate) history: History,
     pub(crate) coverage: Coverage,
 }
@@ -71,6 +72,7 @@ impl World {
             relocated_processes: HashMap::new(),
             catalog: Rc::new(Catalog::new(1.into())),
             earlier_catalogs: Vec::new(),
+            segment_times: SegmentTimes::new(),
             history: History::default(),
             coverage: Coverage::default(),
         }

@@ -3,6 +3,7 @@
 import secrets
 import threading
 from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime, timedelta
 from os import PathLike
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -120,7 +121,7 @@ class Client:
     def read(
         self, timeline: str, start_lsn: int | None = None, end_lsn: int | None = None
     ) -> Iterator[Chunk]:
-        """Yields a range of the committed log, by default all of it."""
+        """Yields a range of the committed log, by default all that has not expired."""
         request = messages.ReadRequest(timeline=timeline, start_lsn=start_lsn, end_lsn=end_lsn)
         for response in self._gateways.call_stream("Read", request, messages.ReadResponse):
             request.start_lsn = response.lsn + len(response.data)
@@ -139,13 +140,24 @@ class Client:
             if response.data:
                 yield Chunk(response.lsn, response.data)
 
+    def find_lsn(self, timeline: str, time: datetime) -> messages.FindLsnResponse:
+        """Returns the `lsn` at which the committed log ended at `time`, which needs a time zone.
+
+        Without `is_exact`, later bytes may have been committed by then too.
+        """
+        if time.utcoffset() is None:
+            raise ValueError(f"time must have a time zone: {time!r}")
+        unix_millis = (time - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1)
+        request = messages.FindLsnRequest(timeline=timeline, unix_millis=max(unix_millis, 0))
+        return self._gateways.call_unary("FindLsn", request, messages.FindLsnResponse)
+
     def create_hold(self, timeline: str, name: str, lsn: int) -> messages.Hold:
         """Keeps the log from `lsn` on. Returns the hold `name` if that exists at or below `lsn`."""
         request = messages.HoldRequest(timeline=timeline, hold=messages.Hold(name=name, lsn=lsn))
         return self._gateways.call_unary("CreateHold", request, messages.Hold)
 
     def advance_hold(self, timeline: str, hold: messages.Hold, lsn: int) -> messages.Hold:
-        """Gives up the log below `lsn`. A hold never moves back."""
+        """Gives up the log below `lsn`, which must be committed. A hold never moves back."""
         advanced = messages.Hold(name=hold.name, id=hold.id, lsn=lsn)
         request = messages.HoldRequest(timeline=timeline, hold=advanced)
         return self._gateways.call_unary("AdvanceHold", request, messages.Hold)

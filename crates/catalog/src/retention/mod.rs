@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::Progress;
-use walbroker_core::{Lsn, TenantId, TimelineId, define_message};
+use walbroker_core::{Lsn, SegmentIndex, TenantId, TimelineId, define_message};
 
 use super::tables::compute_map_changes;
 use super::{Catalog, CatalogError, ConsumerSpec, TimelineSpec};
@@ -35,7 +35,7 @@ impl RetentionPolicy {
 }
 
 /// The timelines to which a policy applies. The narrowest scope with a policy decides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RetentionScope {
     Cluster,
@@ -112,12 +112,10 @@ impl Catalog {
         lsn.copied().unwrap_or(spec.start_lsn)
     }
 
-    /// Returns the live timelines whose `archive_start_lsn` differs from `previous`.
-    pub fn list_expiries(&self, previous: &Self) -> Vec<TimelineId> {
-        compute_map_changes(&previous.tables.archive_starts, &self.tables.archive_starts)
-            .into_iter()
-            .filter_map(|(timeline, lsn)| lsn.map(|_| timeline))
-            .collect()
+    /// Returns the first segment of `spec` that has not expired.
+    pub fn get_first_segment(&self, spec: &TimelineSpec) -> SegmentIndex {
+        spec.segment_size
+            .get_index(self.get_archive_start_lsn(spec))
     }
 
     /// Returns the policy that is set for exactly `scope`.

@@ -15,6 +15,7 @@ mod fleet;
 mod load;
 mod page;
 mod postgres;
+mod retention;
 #[cfg(feature = "harness")]
 mod scenario;
 mod status;
@@ -46,6 +47,9 @@ pub(crate) enum Command {
     /// Manage, write, read and inspect timelines
     #[command(subcommand)]
     Timeline(timeline::Command),
+    /// Set or show how long log stays
+    #[command(subcommand)]
+    Retention(retention::Command),
     /// Read and write pages
     #[command(subcommand)]
     Page(page::Command),
@@ -94,6 +98,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(command) => run_client(cluster::run_command(command)),
         Command::Status(arguments) => run_client(status::run_command(arguments)),
         Command::Timeline(command) => run_client(timeline::run_command(command)),
+        Command::Retention(command) => run_client(retention::run_command(command)),
         Command::Page(command) => run_client(page::run_command(command)),
         Command::Postgres(command) => postgres::run_command(*command),
         Command::Certs(command) => run_client(certs::run_command(command)),

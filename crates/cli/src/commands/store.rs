@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use walbroker_catalog::{
-    CatalogPosition, CatalogScope, ConsumerSpec, NodeSpec, NodeState, TimelineSpec,
+    Catalog, CatalogPosition, CatalogScope, ConsumerSpec, NodeSpec, NodeState, TimelineSpec,
 };
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::progress::NodeRole;
@@ -52,8 +52,8 @@ struct StoreCheck {
     store: RemoteStore,
     client: Client,
     problem_count: Cell<u64>,
-    /// Not yet reported, because a deletion of the timeline during the check may explain them.
-    timeline_problems: RefCell<Vec<(TimelineId, String)>>,
+    /// Not yet reported, because a deletion or an expiry during the check may explain them.
+    timeline_problems: RefCell<Vec<(TimelineId, Option<SegmentIndex>, String)>>,
 }
 
 pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
@@ -121,18 +121,28 @@ impl StoreCheck {
     fn add_timeline_problem(&self, timeline: TimelineId, problem: String) {
         self.timeline_problems
             .borrow_mut()
-            .push((timeline, problem));
+            .push((timeline, None, problem));
     }
 
-    /// Reports the added problems, except those of timelines that are shown to be deleted.
+    fn add_segment_problem(&self, timeline: TimelineId, index: SegmentIndex, problem: String) {
+        self.timeline_problems
+            .borrow_mut()
+            .push((timeline, Some(index), problem));
+    }
+
+    /// Reports the added problems, except those of what is shown to be deleted or expired.
     async fn report_timeline_problems(&self) {
         let mut problems = self.timeline_problems.take();
         if !problems.is_empty()
             && let Ok(catalog) = self.client.get_catalog_client().refresh_catalog().await
         {
-            problems.retain(|&(timeline, _)| catalog.get_timeline(timeline).is_some());
+            problems.retain(|&(timeline, index, _)| {
+                let is_needed =
+                    |spec| index.is_none_or(|index| index >= catalog.get_first_segment(&spec));
+                catalog.get_timeline(timeline).is_some_and(is_needed)
+            });
         }
-        for (_, problem) in problems {
+        for (.., problem) in problems {
             self.report_problem(problem);
         }
     }
@@ -261,7 +271,11 @@ impl StoreCheck {
             .await
         };
         let (mut segment_count, mut unprotected_segments) = (0, Vec::new());
-        let mut results = stream::iter(timelines.iter().flat_map(iter_segments))
+        let catalog = self.client.get_catalog_client().get_catalog();
+        let segments = timelines
+            .iter()
+            .flat_map(|positions| iter_segments(&catalog, positions));
+        let mut results = stream::iter(segments)
             .map(async |(spec, index)| (spec, index, check_segment(spec, index).await))
             .buffer_unordered(MAX_PARALLEL_REQUESTS);
         while let Some((spec, index, result)) = results.next().await {
@@ -271,7 +285,7 @@ impl StoreCheck {
                 Err(StoreError::MissingChecksums { .. }) if self.arguments.add_checksums => {
                     unprotected_segments.push((spec, index));
                 }
-                Err(error) => self.add_timeline_problem(spec.id, error.to_string()),
+                Err(error) => self.add_segment_problem(spec.id, index, error.to_string()),
             }
         }
         stream::iter(unprotected_segments)
@@ -281,7 +295,7 @@ impl StoreCheck {
                     anyhow::Ok(check_segment(spec, index).await?)
                 };
                 if let Err(error) = repair.await {
-                    self.add_timeline_problem(spec.id, error.to_string());
+                    self.add_segment_problem(spec.id, index, error.to_string());
                 }
             })
             .await;
@@ -341,10 +355,13 @@ impl StoreCheck {
     }
 }
 
-fn iter_segments(positions: &Positions) -> impl Iterator<Item = (&TimelineSpec, SegmentIndex)> {
+fn iter_segments<'a>(
+    catalog: &Catalog,
+    positions: &'a Positions,
+) -> impl Iterator<Item = (&'a TimelineSpec, SegmentIndex)> {
     let spec = &positions.spec;
-    let [first, end] =
-        [spec.start_lsn, positions.uploaded_lsn].map(|lsn| spec.segment_size.get_index(lsn).0);
+    let [first, end] = [catalog.get_archive_start_lsn(spec), positions.uploaded_lsn]
+        .map(|lsn| spec.segment_size.get_index(lsn).0);
     (first..end).map(move |index| (spec, SegmentIndex(index)))
 }
 

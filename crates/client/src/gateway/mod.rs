@@ -3,6 +3,7 @@
 mod buffer;
 mod connections;
 mod holds;
+mod retention;
 mod writer;
 
 use std::sync::Arc;

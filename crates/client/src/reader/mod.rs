@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
-use walbroker_catalog::{CatalogError, TimelineSpec};
+use walbroker_catalog::{Catalog, CatalogError, TimelineSpec};
 use walbroker_client_core::commit_bound::StateSample;
 use walbroker_client_core::reader::{Answer, Operation, Outcome, Query, ReadError};
 use walbroker_core::progress::NodeLoad;
@@ -35,7 +35,7 @@ pub type ReplicaStates = Vec<(NodeId, Result<ReplicaState, ReplicaError>)>;
 ///
 /// # async fn run_example(client: walbroker_client::Client, timeline: walbroker_core::TimelineId) -> Result<(), walbroker_client::ClientError> {
 /// let reader = client.get_reader();
-/// let start_lsn = client.find_timeline(timeline).await?.start_lsn;
+/// let start_lsn = client.get_archive_start_lsn(timeline).await?;
 /// let end_lsn = reader.get_commit_lsn(timeline).await?;
 /// let mut chunks = reader.stream_range(timeline, start_lsn..end_lsn);
 /// while let Some(chunk) = chunks.try_next().await? {
@@ -234,6 +234,10 @@ impl LogReader {
         }
         let catalog = Box::pin(self.0.catalog.look_up_timelines(&[timeline])).await?;
         ClientError::check_tenant(self.0.identity, catalog.require_timeline(timeline)?)
+    }
+
+    pub(crate) fn get_catalog(&self) -> Arc<Catalog> {
+        self.0.catalog.get_catalog()
     }
 
     /// Like [`Self::get_replica_state`], with the generations that the replica's node knows.

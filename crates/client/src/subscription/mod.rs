@@ -12,7 +12,7 @@ use walbroker_core::{Lsn, TimelineId};
 
 use self::task::FeedHandle;
 pub(crate) use self::task::FeedRegistry;
-use crate::{ClientError, LogReader};
+use crate::{ClientError, LogReader, Refusal};
 
 /// The committed log of one timeline, from some LSN on, with no gap and no duplicate.
 ///
@@ -21,7 +21,7 @@ use crate::{ClientError, LogReader};
 ///
 /// ```no_run
 /// # async fn run_example(client: walbroker_client::Client, timeline: walbroker_core::TimelineId) -> Result<(), walbroker_client::ClientError> {
-/// let start_lsn = client.find_timeline(timeline).await?.start_lsn;
+/// let start_lsn = client.get_archive_start_lsn(timeline).await?;
 /// let mut subscription = client.get_reader().subscribe(timeline, start_lsn).await?;
 /// while let Some(chunk) = subscription.next_chunk().await? {
 ///     println!("{} bytes, up to LSN {}", chunk.len(), subscription.get_lsn());
@@ -35,6 +35,8 @@ pub struct Subscription {
     timeline: TimelineId,
     feed: FeedHandle,
     cursor: Cursor,
+    /// The first readable LSN at the start. A feed can still have expired bytes in memory.
+    first_lsn: Lsn,
     /// The read in progress, which continues at the cursor.
     read: Option<BoxStream<'static, Result<Bytes, ClientError>>>,
 }
@@ -51,14 +53,16 @@ pub enum SubscriptionItem {
 }
 
 impl LogReader {
-    /// Subscribes to the log from `start_lsn`, which may be trimmed or not yet written.
+    /// Subscribes to the log from `start_lsn`, which may be trimmed or not yet written, but not expired.
     pub async fn subscribe(
         &self,
         timeline: TimelineId,
         start_lsn: Lsn,
     ) -> Result<Subscription, ClientError> {
-        self.find_timeline(timeline).await?;
+        let spec = self.find_timeline(timeline).await?;
+        let first_lsn = self.get_catalog().get_archive_start_lsn(&spec);
         Ok(Subscription {
+            first_lsn,
             reader: self.clone(),
             timeline,
             feed: self.get_feeds().open_feed(timeline).await?,
@@ -128,6 +132,11 @@ impl Subscription {
     /// Like [`Self::next_chunk`], for a caller that schedules the reads itself. Only
     /// [`Self::skip_bytes`] advances the position. Cancel-safe.
     pub async fn peek_item(&mut self) -> Result<SubscriptionItem, ClientError> {
+        if self.get_lsn() < self.first_lsn {
+            let (timeline, start_lsn) = (self.timeline, self.first_lsn);
+            let refusal = Refusal::BeforeStart { start_lsn };
+            return Err(ClientError::Refused { timeline, refusal });
+        }
         loop {
             let step = self
                 .cursor

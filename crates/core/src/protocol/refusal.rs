@@ -95,7 +95,7 @@ pub enum Refusal {
     Behind { term: Term, commit_lsn: Lsn },
     #[error("the replica hibernates until the timeline's next request")]
     Hibernating,
-    #[error("the LSN is below the timeline's start_lsn {start_lsn}")]
+    #[error("the LSN has expired or precedes the timeline: the first readable LSN is {start_lsn}")]
     BeforeStart { start_lsn: Lsn },
     #[error("the log node cannot serve the request now: {0}")]
     Unavailable(String),

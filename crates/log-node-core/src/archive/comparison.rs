@@ -152,7 +152,9 @@ impl Replica {
         if let Some(pending) = &mut self.comparisons.pending {
             pending.is_queued = false;
         }
-        if let Some(segment) = self.find_due_comparison(context) {
+        if let Some(segment) = self.find_due_comparison(context)
+            && !self.skip_expired_comparison(context, segment)
+        {
             let resumption_count = context.store.resumption_count;
             context
                 .comparisons

@@ -21,6 +21,8 @@ pub(crate) struct Holds {
     retaining_timelines: BTreeSet<TimelineId>,
     /// Until the node has a catalog as new as its disk, every timeline may have a hold.
     is_loaded: bool,
+    /// The last one, for each timeline's `archive_start_lsn`.
+    pub(super) catalog: Catalog,
 }
 
 impl Holds {
@@ -76,13 +78,19 @@ impl LogNode {
             timelines = std::mem::take(holds).retaining_timelines;
             holds.is_loaded = true;
         }
+        holds.catalog = catalog.clone();
         let empty = Catalog::default();
-        for (timeline, held_lsn) in catalog.list_hold_changes(previous.unwrap_or(&empty)) {
+        let changes = catalog.list_hold_changes(previous.unwrap_or(&empty));
+        for &(timeline, held_lsn) in &changes {
             match held_lsn {
                 Some(lsn) => holds.held_lsns.insert(timeline, lsn),
                 None => holds.held_lsns.remove(&timeline),
             };
             timelines.extend(holds.retaining_timelines.take(&timeline));
+        }
+        // After a restart, a cached catalog without the hold must count as older than the disk.
+        if !changes.is_empty() {
+            self.context.save_metadata();
         }
         for timeline in timelines {
             self.update_replica(timeline, Replica::trim_log);

@@ -1,6 +1,8 @@
 //! Uploads, comparisons with the store, offloading and trimming.
 
+mod commit_samples;
 pub(crate) mod comparison;
+mod expiry;
 pub(crate) mod holds;
 pub(crate) mod offload;
 mod retention;

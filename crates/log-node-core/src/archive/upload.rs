@@ -63,6 +63,7 @@ impl LogNode {
 
 impl Replica {
     pub(crate) fn admit_upload(&mut self, context: &mut Context) {
+        self.skip_expired_uploads(context);
         self.update_uploader(|uploader, view| uploader.admit_upload(context, view));
     }
 

@@ -89,6 +89,7 @@ impl Replica {
                 lsn: witnessed_lsn,
             },
             saved_commit_lsn: acceptor.commit_lsn,
+            sampled_commit_lsn: acceptor.commit_lsn,
             is_save_scheduled: false,
             catch_up_target: ObservedCommit::default(),
             needs_maintenance: true,

@@ -46,6 +46,8 @@ pub(crate) struct Replica {
     pub(crate) page_durable_lsn: Lsn,
     /// The disk has at least this `commit_lsn` once the queued writes are durable.
     pub(crate) saved_commit_lsn: Lsn,
+    /// The `commit_lsn` of the last [`walbroker_core::progress::CommitSample`].
+    pub(crate) sampled_commit_lsn: Lsn,
     /// Whether the timeline is in [`Context::commit_saves`].
     pub(crate) is_save_scheduled: bool,
     pub(crate) observed_commit: ObservedCommit,
@@ -154,6 +156,7 @@ impl Replica {
 
     pub(crate) fn serve_committed(&mut self, context: &mut Context) {
         self.save_commit(context);
+        self.sample_commit(context);
         self.advance_streams(context);
         self.maintain_upload(context);
     }

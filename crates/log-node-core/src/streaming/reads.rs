@@ -29,7 +29,8 @@ impl Replica {
         read: Read,
     ) -> Result<(), Refusal> {
         if !self.may_supply_peer(context, session, read.lsn) {
-            self.check_readable(read.lsn)?;
+            self.require_verified()?;
+            self.check_unexpired(context, read.lsn)?;
         }
         if read.max_bytes == 0 {
             return Err(Refusal::Malformed("max_bytes is 0".to_owned()));
@@ -171,16 +172,6 @@ impl Replica {
         lsn < self.log.get_start_lsn() && !self.log.is_cached(context, lsn)
     }
 
-    pub(super) fn check_readable(&self, lsn: Lsn) -> Result<(), Refusal> {
-        self.require_verified()?;
-        let start_lsn = self.spec.start_lsn;
-        if lsn < start_lsn {
-            Err(Refusal::BeforeStart { start_lsn })
-        } else {
-            Ok(())
-        }
-    }
-
     /// Shortens `range` to one message. The result is empty if `range` is empty or inverted.
     pub(super) fn limit_range(&self, range: Range<Lsn>, max_bytes: u64) -> Range<Lsn> {
         let mut byte_count = (range.end - range.start)
@@ -299,7 +290,7 @@ impl Replica {
 
     fn fail_read(&mut self, context: &mut Context, read: &PendingRead, error: String) {
         let lsn = read.range.start;
-        if lsn < self.get_readable_lsn() {
+        if lsn < self.get_readable_lsn() && self.check_unexpired(context, lsn).is_ok() {
             context
                 .observations
                 .record_read_failure(context.now, read.timeline, lsn, &error);
@@ -311,7 +302,14 @@ impl Replica {
         if let ReadPurpose::Stream(epoch) = read.purpose {
             self.handle_unsubscribe(context, read.session, epoch);
         }
-        refuse_read(context, read, Refusal::Unavailable(error));
+        let expiry = self.check_unexpired(context, read.range.start).err();
+        let is_fetch = matches!(read.purpose, ReadPurpose::Fetch { .. });
+        let refusal = expiry.filter(|_| !is_fetch);
+        refuse_read(
+            context,
+            read,
+            refusal.unwrap_or(Refusal::Unavailable(error)),
+        );
     }
 }
 

@@ -26,7 +26,11 @@ impl Replica {
         session: SessionId,
         subscribe: Subscribe,
     ) -> Result<(), Refusal> {
-        self.check_readable(subscribe.lsn)?;
+        self.require_verified()?;
+        // A read-only stream skips the bytes that are not in memory.
+        if !subscribe.is_read_only || subscribe.lsn < self.spec.start_lsn {
+            self.check_unexpired(context, subscribe.lsn)?;
+        }
         if subscribe.consumer_version > context.catalog_version.0 {
             context.needs_catalog = true;
             return Err(Refusal::Unavailable(format!(

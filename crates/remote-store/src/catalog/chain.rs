@@ -11,7 +11,7 @@ use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use walbroker_catalog::chain::{BatchRead, CommitInputs, ReadEnd, StoredBatch};
 use walbroker_catalog::{Batch, BatchError, Catalog, CatalogPosition, CatalogScope, NodeSpec};
-use walbroker_core::{CatalogVersion, ClusterId, FormatLevel, Generation, NodeId, TimelineId};
+use walbroker_core::{CatalogVersion, ClusterId, FormatLevel, Generation, Lsn, NodeId, TimelineId};
 
 use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};
 use crate::absence::ABSENCE_DELAYS;
@@ -272,14 +272,20 @@ impl RemoteStore {
         Ok((batches, end))
     }
 
-    /// Returns whether a stored batch after `version`, verified or not, deletes `timeline`.
+    /// Returns whether a stored batch after `version`, verified or not, deletes `timeline` or expires
+    /// its byte at `lsn`.
     pub async fn has_deletion_after(
         &self,
         version: CatalogVersion,
         timeline: TimelineId,
+        lsn: Lsn,
     ) -> Result<bool, StoreError> {
         let batches = self.read_batches_after(version).await?;
-        Ok((batches.iter()).any(|batch| batch.removed_timelines.contains(&timeline)))
+        Ok(batches.iter().any(|batch| {
+            let mut expiries = batch.tables.archive_starts.iter();
+            batch.removed_timelines.contains(&timeline)
+                || expiries.any(|&(id, start_lsn)| id == timeline && start_lsn > Some(lsn))
+        }))
     }
 
     /// Returns the entries that `node` has had up to `version`, back to one below `min_generation`. It

@@ -14,7 +14,8 @@ use walbroker_catalog::chain::{
     CatalogChain, ChainHealth, LinkId, LinkMessage, LinkPeer, RequestNumber,
 };
 use walbroker_catalog::{Batch, Catalog, CatalogScope};
-use walbroker_core::{CatalogVersion, NodeId, TimelineId};
+use walbroker_core::{CatalogVersion, NodeId};
+use walbroker_retention_core::{Garbage, list_new_garbage};
 
 use super::archiver::Archiver;
 use super::cache::CatalogCache;
@@ -52,8 +53,8 @@ pub struct CatalogFollower {
     cache: Mutex<Option<CatalogCache>>,
     /// Present with a cache directory. Only blocking threads lock it.
     pub(super) sweeps: Option<Arc<Mutex<SweepQueue>>>,
-    /// The deletions of the head that `sweeps` lacks.
-    new_deletions: Mutex<Vec<TimelineId>>,
+    /// The garbage of the head that `sweeps` lacks.
+    new_garbage: Mutex<Vec<(Garbage, usize)>>,
     /// Unset for a client.
     node: OnceLock<NodeId>,
     pub(super) archiver: Archiver,
@@ -109,7 +110,7 @@ impl CatalogFollower {
             published,
             cache: Mutex::new(cache),
             sweeps: sweeps.map(|queue| Arc::new(Mutex::new(queue))),
-            new_deletions: Mutex::default(),
+            new_garbage: Mutex::default(),
             node: OnceLock::new(),
             archiver: Archiver::default(),
             committers: OnceLock::new(),
@@ -309,17 +310,9 @@ impl CatalogFollower {
     /// Schedules the work that `batch`, the successor of `previous`, causes in this process.
     pub(super) fn record_batch(&self, previous: &Catalog, batch: &Batch, is_own: bool) {
         self.archiver.record_batch(batch, is_own);
-        let is_local = |timeline: &&TimelineId| {
-            let spec = previous.get_timeline(**timeline);
-            spec.is_some_and(|spec| {
-                self.log_node
-                    .is_none_or(|node| spec.membership.contains(node))
-            })
-        };
         if self.sweeps.is_some() {
-            self.new_deletions
-                .lock()
-                .extend(batch.removed_timelines.iter().filter(is_local));
+            let garbage = list_new_garbage(self.log_node, previous, batch);
+            self.new_garbage.lock().extend(garbage);
         }
     }
 
@@ -335,10 +328,16 @@ impl CatalogFollower {
                 return Ok(());
             }
             if let (Some(cache), Some(sweeps)) = (cache.as_mut(), &follower.sweeps) {
-                let deletions = std::mem::take(&mut *follower.new_deletions.lock());
+                let garbage = std::mem::take(&mut *follower.new_garbage.lock());
+                let deletions = Vec::from_iter(garbage.iter().filter_map(|entry| match entry.0 {
+                    Garbage::DeletedTimeline(timeline) => Some(timeline),
+                    Garbage::ExpiredLog(_) => None,
+                }));
                 if !deletions.is_empty() {
                     cache.record_deletions(&deletions);
-                    sweeps.lock().add_timelines(deletions);
+                }
+                if !garbage.is_empty() {
+                    sweeps.lock().add_garbage(garbage);
                 }
                 cache.store_catalog(&head, &published)?;
             }

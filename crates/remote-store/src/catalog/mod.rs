@@ -30,6 +30,8 @@ cfg_if::cfg_if! {
         mod sweep_queue;
 
         pub(crate) use cache::replace_file;
+        pub(crate) use sweep_queue::{SweepOutcome, SweepQueue};
+        pub use sweep_queue::request_full_sweep;
         pub use chain::initialize_cluster;
         pub use follower::CatalogFollower;
         pub use recovery::{read_cached_catalog, write_cached_catalog};

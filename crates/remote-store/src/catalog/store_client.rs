@@ -73,7 +73,7 @@ impl CatalogClient {
         self.find_store().expect("the client has a store")
     }
 
-    /// Accesses the timelines that were deleted while in scope, unlike those that only left it.
+    /// Accesses the sweeps of the timelines that were deleted or expired while in scope.
     pub(crate) async fn access_sweeps<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut SweepQueue) -> T + Send + 'static,

@@ -1,14 +1,12 @@
-//! The deleted timelines whose segments a node still has to sweep.
+//! Keeps a node's [`SweepSchedule`] across restarts.
 //!
-//! The queue is stored before the catalog version with the deletion is cached, so a restart
-//! either finds the entry or reads the deletion again. What it loses is left to a full sweep.
+//! The queue is stored before the catalog version with the deletion or expiry is cached, so a restart
+//! either finds the entry or reads that change again. What it loses is left to the other members.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use tokio::time::Instant;
-use walbroker_core::TimelineId;
+use walbroker_core::{Instant, TimelineId};
+use walbroker_retention_core::{Garbage, Sweep, SweepSchedule};
 
 use super::cache::replace_file;
 use crate::envelope::Envelope;
@@ -17,82 +15,111 @@ const ENVELOPE: Envelope = Envelope {
     magic: *b"WBSQ",
     version: 1,
 };
-const FILE_NAME: &str = "sweeps";
-/// The second sweep follows the uploads that were in flight at the first.
-const SWEEP_DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_secs(30)];
-const MAX_SWEEP_COUNT: usize = 100_000;
 
-/// A timeline, and when to sweep it.
-pub(crate) type Sweep = (Instant, TimelineId);
+type GarbageKind = fn(TimelineId) -> Garbage;
+
+/// Each kind has its own file, because release 0.5.0 deletes all of each timeline in `sweeps`.
+const FILES: [(&str, GarbageKind); 2] = [
+    ("sweeps", Garbage::DeletedTimeline),
+    ("expiry-sweeps", Garbage::ExpiredLog),
+];
+
+/// An empty file.
+const FULL_SWEEP_FILE_NAME: &str = "full-sweep";
+
+/// Makes the node with `cache_directory` list the whole store for garbage after its next start.
+pub fn request_full_sweep(cache_directory: &Path) -> std::io::Result<()> {
+    std::fs::write(cache_directory.join(FULL_SWEEP_FILE_NAME), [])
+}
+
+/// How a sweep has ended.
+pub(crate) enum SweepOutcome {
+    Failed,
+    Finished { has_pending_upload: bool },
+}
 
 /// Its methods block on the disk.
 pub(crate) struct SweepQueue {
-    path: PathBuf,
-    sweeps: BTreeSet<Sweep>,
-    /// The length of `sweeps` at the last write of the file.
+    directory: PathBuf,
+    schedule: SweepSchedule,
+    start_time: tokio::time::Instant,
+    /// The number of entries at the last write of the files.
     stored_count: usize,
 }
 
 impl SweepQueue {
-    /// Schedules both sweeps again for each stored timeline.
     pub(super) fn open(directory: &Path) -> Self {
-        let mut queue = Self {
-            path: directory.join(FILE_NAME),
-            sweeps: BTreeSet::new(),
-            stored_count: usize::MAX,
-        };
-        if let Ok(content) = std::fs::read(&queue.path) {
-            match ENVELOPE.decode_value(FILE_NAME, &content) {
-                Ok(timelines) => queue.schedule_sweeps(timelines),
+        let mut schedule = SweepSchedule::default();
+        for (name, to_garbage) in FILES {
+            let Ok(content) = std::fs::read(directory.join(name)) else {
+                continue;
+            };
+            match ENVELOPE.decode_value::<Vec<_>>(name, &content) {
+                Ok(timelines) => timelines.into_iter().for_each(|timeline| {
+                    schedule.restore_garbage(Instant::ZERO, to_garbage(timeline));
+                }),
                 Err(error) => tracing::warn!(%error, "ignoring the sweep queue"),
             }
         }
-        queue
+        let stored_count = schedule.iter_unswept().len();
+        Self {
+            directory: directory.to_owned(),
+            schedule,
+            start_time: tokio::time::Instant::now(),
+            stored_count,
+        }
     }
 
-    pub(super) fn add_timelines(&mut self, timelines: Vec<TimelineId>) {
-        self.schedule_sweeps(timelines);
+    pub(super) fn add_garbage(&mut self, garbage: Vec<(Garbage, usize)>) {
+        let now = self.get_time();
+        for (garbage, member_index) in garbage {
+            self.schedule.add_garbage(now, garbage, member_index);
+        }
         self.store_queue();
     }
 
-    pub(crate) fn list_due_sweeps(&self, max_count: usize) -> Vec<Sweep> {
-        let now = Instant::now();
-        self.sweeps
-            .iter()
-            .copied()
-            .take_while(|(due, _)| *due <= now)
-            .take(max_count)
-            .collect()
-    }
-
-    /// Removes each sweep, and schedules it again if it has a delay.
-    pub(crate) fn finish_sweeps(&mut self, sweeps: &[(Sweep, Option<Duration>)]) {
-        let now = Instant::now();
-        for &(sweep @ (_, timeline), delay) in sweeps {
-            self.sweeps.remove(&sweep);
-            self.sweeps
-                .extend(delay.map(|delay| (now + delay, timeline)));
+    /// Records `outcomes`, and starts up to `max_count` due sweeps.
+    pub(crate) fn exchange_sweeps(
+        &mut self,
+        outcomes: Vec<(Sweep, SweepOutcome)>,
+        max_count: usize,
+    ) -> Vec<Sweep> {
+        let now = self.get_time();
+        for (sweep, outcome) in outcomes {
+            match outcome {
+                SweepOutcome::Failed => self.schedule.fail_sweep(now, sweep),
+                SweepOutcome::Finished { has_pending_upload } => {
+                    self.schedule.finish_sweep(now, sweep, has_pending_upload);
+                }
+            }
         }
         // A stale file only repeats sweeps, while a write for each call takes quadratic time.
-        if self.sweeps.len() <= self.stored_count / 2 {
+        if self.schedule.iter_unswept().len() < self.stored_count.div_ceil(2) {
             self.store_queue();
         }
+        let sweeps = std::iter::from_fn(|| self.schedule.start_sweep(now));
+        sweeps.take(max_count).collect()
     }
 
-    fn schedule_sweeps(&mut self, timelines: Vec<TimelineId>) {
-        let now = Instant::now();
-        let free_count = MAX_SWEEP_COUNT.saturating_sub(self.sweeps.len()) / SWEEP_DELAYS.len();
-        for timeline in timelines.into_iter().take(free_count) {
-            self.sweeps
-                .extend(SWEEP_DELAYS.map(|delay| (now + delay, timeline)));
-        }
+    /// Returns the file of [`request_full_sweep`], if it exists.
+    pub(crate) fn find_full_sweep_request(&mut self) -> Option<PathBuf> {
+        Some(self.directory.join(FULL_SWEEP_FILE_NAME)).filter(|path| path.exists())
+    }
+
+    fn get_time(&self) -> Instant {
+        Instant::ZERO + self.start_time.elapsed()
     }
 
     fn store_queue(&mut self) {
-        self.stored_count = self.sweeps.len();
-        let timelines: BTreeSet<_> = self.sweeps.iter().map(|(_, timeline)| timeline).collect();
-        if let Err(error) = replace_file(&self.path, &ENVELOPE.encode_value(&timelines)) {
-            tracing::warn!(%error, path = %self.path.display(), "cannot write the sweep queue");
+        self.stored_count = self.schedule.iter_unswept().len();
+        for (name, to_garbage) in FILES {
+            let has_kind = |garbage: &Garbage| *garbage == to_garbage(garbage.get_timeline());
+            let garbage = self.schedule.iter_unswept().filter(has_kind);
+            let timelines = Vec::from_iter(garbage.map(Garbage::get_timeline));
+            let path = self.directory.join(name);
+            if let Err(error) = replace_file(&path, &ENVELOPE.encode_value(&timelines)) {
+                tracing::warn!(%error, path = %path.display(), "cannot write the sweep queue");
+            }
         }
     }
 }

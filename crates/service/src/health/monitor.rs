@@ -23,7 +23,7 @@ use walbroker_proto::v1::{
     FindMissingSegmentRequest, FindMissingSegmentResponse, GetNodeHealthRequest, HealthDocument,
 };
 use walbroker_proto::{Identity, Transport, format_error_chain};
-use walbroker_remote_store::{CatalogClient, StoreSettings};
+use walbroker_remote_store::{CatalogClient, StoreError, StoreSettings};
 
 use super::probes::{probe_node, probe_store};
 use super::{Inspection, ProcessHealth};
@@ -345,11 +345,20 @@ impl NodeHealth for HealthMonitor {
             return Err(Status::unavailable("the node's store is suspended"));
         }
         let mut segments = SegmentIndex(request.start_index)..SegmentIndex(request.end_index);
-        let missing = (store.skip_stored_segments(timeline, &mut segments).await)
-            .map_err(|error| Status::unavailable(error.to_string()))?;
+        let to_status = |error: StoreError| Status::unavailable(error.to_string());
+        let mut missing = store.skip_stored_segments(timeline, &mut segments).await;
+        if let Ok(Some(index)) = missing {
+            // An expiry precedes the deletion of its segments.
+            let catalog = self.catalog.refresh_catalog().await.map_err(to_status)?;
+            if let Some(spec) = catalog.get_timeline(timeline)
+                && index < catalog.get_first_segment(&spec)
+            {
+                (segments.start, missing) = (catalog.get_first_segment(&spec), Ok(None));
+            }
+        }
         Ok(Response::new(FindMissingSegmentResponse {
             next_index: segments.start.0,
-            is_missing: missing.is_some(),
+            is_missing: missing.map_err(to_status)?.is_some(),
         }))
     }
 

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use walbroker_catalog::Catalog;
-use walbroker_core::{SegmentIndex, TimelineId};
+use walbroker_core::{Lsn, SegmentIndex, TimelineId};
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::keys::{format_segment_key, parse_segment_key};
 
@@ -44,6 +44,13 @@ impl RecentSegments {
     }
 }
 
+/// Returns where the segment starts, unless it is deleted or expired.
+fn find_live_lsn(catalog: &Catalog, (timeline, index): SegmentId) -> Option<Lsn> {
+    let spec = catalog.get_timeline(timeline)?;
+    let lsn = spec.segment_size.get_range(index).start;
+    (lsn >= catalog.get_archive_start_lsn(&spec)).then_some(lsn)
+}
+
 impl StoreGuard {
     /// Fails if the store has lost a sampled segment. It follows the write of a counter, which
     /// covers the segments from then on. A sample whose read fails stays for the next check, because
@@ -51,19 +58,19 @@ impl StoreGuard {
     pub(super) async fn check_recent_segments(&mut self) -> Result<(), StoreError> {
         let (verifier, store) = (self.verifier.clone(), self.store.clone());
         let samples = verifier.recent_segments.samples.lock().clone();
-        let is_live =
-            |catalog: &Catalog, segment: SegmentId| catalog.get_timeline(segment.0).is_some();
         let catalog = verifier.catalog.get_catalog();
         let segments: Vec<_> = (self
             .expected_segment
             .into_iter()
             .chain(samples.values().copied()))
-        .filter(|&segment| is_live(&catalog, segment))
-        .map(|segment| (segment, format_segment_key(segment.0, segment.1)))
+        .filter_map(|segment| {
+            let lsn = find_live_lsn(&catalog, segment)?;
+            Some(((segment, lsn), format_segment_key(segment.0, segment.1)))
+        })
         .collect();
         let results = join_all(segments.iter().map(|(_, key)| store.has_object(key))).await;
         let (expected_segment, mut unanswered_segments) = (self.expected_segment, Vec::new());
-        for ((segment, key), result) in segments.into_iter().zip(results) {
+        for (((segment, lsn), key), result) in segments.into_iter().zip(results) {
             match result {
                 Ok(true) => continue,
                 Ok(false) => {}
@@ -79,9 +86,9 @@ impl StoreGuard {
             // A refresh would wait for peers, which cannot link to a node at an unregistered address.
             if store.confirm_absence(&key).await?
                 && !store
-                    .has_deletion_after(catalog.get_version(), segment.0)
+                    .has_deletion_after(catalog.get_version(), segment.0, lsn)
                     .await?
-                && is_live(&verifier.catalog.get_catalog(), segment)
+                && find_live_lsn(&verifier.catalog.get_catalog(), segment).is_some()
             {
                 let (store, node) = (store.get_location().to_owned(), verifier.node);
                 return Err(StoreError::LostWrites { store, node });

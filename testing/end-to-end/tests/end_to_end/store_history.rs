@@ -12,6 +12,7 @@ mod outdated_clients;
 mod random_recovery;
 mod recovery;
 mod restarts;
+mod retention;
 mod shared_copy;
 mod unproven_segments;
 mod verification;

@@ -255,6 +255,7 @@ impl Exchange {
             }),
             e_tag: Some(format_etag(object.content_hash)),
             metadata: object.metadata.clone(),
+            last_modified: Some(object.creation_time.into()),
             ..GetObjectOutput::default()
         })
     }

@@ -41,6 +41,7 @@ pub(super) struct StoredObject {
     pub(super) byte_count: u64,
     pub(super) content_hash: u64,
     pub(super) metadata: Option<Metadata>,
+    pub(super) creation_time: std::time::SystemTime,
 }
 
 impl StoredObject {
@@ -118,6 +119,7 @@ impl ObjectTable {
             byte_count: byte_count.into(),
             content_hash,
             metadata,
+            creation_time: std::time::SystemTime::now(),
         })
     }
 

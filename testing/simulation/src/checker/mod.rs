@@ -1,6 +1,7 @@
 //! Checks of the promises. Each panics with a message that starts with the broken promise.
 
 mod convergence;
+mod expiry;
 mod hibernation;
 mod pages;
 mod promises;
@@ -17,6 +18,7 @@ use walbroker_core::progress::Progress;
 use walbroker_core::protocol::Alarm;
 use walbroker_core::{LeaseEpoch, Lsn, NodeId, Term, TimelineId, WriterId};
 
+pub(crate) use self::expiry::SegmentTimes;
 pub(crate) use self::promises::UnconfirmedReads;
 pub(crate) use self::reports::ReportOrder;
 pub(crate) use self::retention::ACKNOWLEDGEMENT;

@@ -15,6 +15,7 @@ use walbroker_log_node_core::{
 use super::catalog::{CatalogFollower, read_catalog};
 use super::progress::ProgressClient;
 use super::replacement::ReplacementDriver;
+use super::retention::RetentionDriver;
 use super::sessions::SessionPool;
 use super::tasks::{build_completion, start_task};
 use super::{Environment, Input, Process};
@@ -31,6 +32,7 @@ pub(crate) struct LogNodeProcess {
     /// What waits in the socket of each client.
     unread_batches: BTreeMap<SessionId, VecDeque<Vec<Request>>>,
     replacement: ReplacementDriver,
+    retention: Option<RetentionDriver>,
     progress: ProgressClient,
     catalog: CatalogFollower,
     stream_epochs: StreamEpochs,
@@ -94,6 +96,7 @@ impl LogNodeProcess {
             unread_batches: BTreeMap::new(),
             replacement: ReplacementDriver::new(environment),
             progress: ProgressClient::new(environment, NodeRole::LogNode, incarnation),
+            retention: RetentionDriver::recover(environment, &catalog),
             catalog: CatalogFollower::new(catalog),
             stream_epochs: StreamEpochs::default(),
             unconfirmed_reads: UnconfirmedReads::default(),
@@ -109,6 +112,9 @@ impl LogNodeProcess {
             self.node.handle_link_event(now, peer, event)
         });
         self.replacement.handle_input(environment, Input::Tick);
+        if let Some(retention) = &mut self.retention {
+            retention.handle_tick(environment, &self.node);
+        }
         self.progress.handle_tick(environment);
         self.catalog.handle_tick(environment);
         self.node
@@ -199,8 +205,18 @@ impl LogNodeProcess {
                     .publish_progress(environment, timeline, progress);
             }
             Action::PublishLoad(load) => self.progress.state.publish_load(load),
-            Action::RecordEvent(event) => environment.world.check_event(id, &event),
-            task => environment.defer_input(Input::Task(task)),
+            Action::RecordEvent(event) => {
+                if let Some(retention) = &mut self.retention {
+                    retention.handle_event(environment.now, &event);
+                }
+                environment.world.check_event(id, &event);
+            }
+            task => {
+                environment
+                    .world
+                    .check_unexpired_transfer(id, &self.catalog.current, &task);
+                environment.defer_input(Input::Task(task));
+            }
         }
     }
 
@@ -269,6 +285,9 @@ impl Process for LogNodeProcess {
             Input::Catalog(snapshot) => {
                 self.catalog.accept_snapshot(snapshot);
                 self.node.handle_catalog(now, &self.catalog.current);
+                if let Some(retention) = &mut self.retention {
+                    retention.handle_catalog(environment, &self.catalog.current);
+                }
                 // The cache is written independently of the log, so either can be the older one.
                 if environment.world.rng.random() {
                     environment.world.get_disk_mut(id).cached_catalog =

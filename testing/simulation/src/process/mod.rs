@@ -10,6 +10,7 @@ mod page_server;
 mod progress;
 mod reader;
 mod replacement;
+mod retention;
 mod sessions;
 mod subscriber;
 mod tasks;

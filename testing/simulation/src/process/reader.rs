@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 use walbroker_catalog::Catalog;
-use walbroker_client_core::reader::{Operation, OperationId, Outcome, ReadError, Reader};
+use walbroker_client_core::reader::{
+    Operation, OperationId, Outcome, ReadError, Reader, ReplicaFailure,
+};
+use walbroker_core::protocol::Refusal;
 use walbroker_core::{Lsn, TimelineId};
 
 use super::sessions::SessionPool;
@@ -137,6 +140,15 @@ impl ReaderDriver {
                 world.check_committed("a reader", timeline, range.start, &data);
                 self.read_lsns.insert(timeline, range.end);
                 world.coverage.count_path("reader.Data");
+            }
+            (
+                Expectation::Data(range),
+                Err(ReadError::Replica(
+                    _,
+                    ReplicaFailure::Refused(Refusal::BeforeStart { start_lsn }),
+                )),
+            ) => {
+                world.check_expired_read(timeline, range.start, start_lsn);
             }
             (_, Err(ReadError::Timeout(_))) => world.coverage.count_path("reader.Timeout"),
             (_, Err(ReadError::Catalog(_))) if self.catalog.get_timeline(timeline).is_none() => {

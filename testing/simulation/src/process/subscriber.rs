@@ -7,9 +7,12 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use walbroker_catalog::{Catalog, TimelineSpec};
-use walbroker_client_core::reader::{Operation, OperationId, Outcome, ReadError, Reader};
+use walbroker_client_core::reader::{
+    Operation, OperationId, Outcome, ReadError, Reader, ReplicaFailure,
+};
 use walbroker_client_core::subscriber::{Cursor, Feed, Step, Subscriber, SubscriberSettings};
 use walbroker_core::links::SessionOptions;
+use walbroker_core::protocol::Refusal;
 use walbroker_core::protocol::SessionRole;
 use walbroker_core::{Instant, Lsn, TimelineId};
 
@@ -207,6 +210,13 @@ impl Subscription {
                 self.deliver_data(world, timeline, &data);
             }
             Ok(Outcome::CommitLsn(end_lsn)) => self.cursor.set_sealed_lsn(end_lsn),
+            Err(ReadError::Replica(
+                _,
+                ReplicaFailure::Refused(Refusal::BeforeStart { start_lsn }),
+            )) => {
+                world.check_expired_read(timeline, self.delivered_lsn, start_lsn);
+                *self = Self::new(start_lsn);
+            }
             Err(ReadError::Timeout(_) | ReadError::Catalog(_)) => {}
             result => panic!("subscription: unexpected {result:?} on {timeline}"),
         }

@@ -9,6 +9,7 @@ mod gateways;
 mod hibernation;
 mod operations;
 mod page_memory;
+mod retention;
 mod runner;
 mod store_faults;
 
@@ -31,6 +32,7 @@ pub use self::hibernation::HIBERNATION_SEED_BIT;
 use self::operations::{OPERATIONS, Repair};
 pub use self::page_memory::FIRST_PAGE_MEMORY_SEED;
 use self::page_memory::PAGE_MEMORY_SIZES;
+pub use self::retention::RETENTION_SEED_BIT;
 pub use self::runner::{SeedResults, run_seeds};
 pub use self::store_faults::FIRST_STORE_FAULT_SEED;
 use self::store_faults::STORE_OPERATIONS;
@@ -72,12 +74,14 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let has_hibernation = seed & HIBERNATION_SEED_BIT != 0;
     let has_zones = seed & ZONE_SEED_BIT != 0;
-    let seed = seed & !(HIBERNATION_SEED_BIT | ZONE_SEED_BIT);
+    let has_retention = seed & RETENTION_SEED_BIT != 0;
+    let seed = seed & !(HIBERNATION_SEED_BIT | ZONE_SEED_BIT | RETENTION_SEED_BIT);
     let has_pages = seed >= FIRST_PAGE_MEMORY_SEED;
     let faulty_node = (seed % 4 == 3).then_some(LOG_NODES[0]);
     let mut settings = SimulationSettings {
         is_traced,
         has_zones,
+        has_retention,
         format_upgrade_time: seed
             .is_multiple_of(3)
             .then(|| Duration::from_secs(1 + seed % 20)),
@@ -118,7 +122,11 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     run.inject_faults();
     run.heal_fleet();
     run.finish_gateway_appends();
+    run.release_holds();
     run.simulation.check_convergence();
+    if has_retention {
+        run.simulation.check_retention();
+    }
     run.check_hibernation(SUBSCRIBER_SEEDS.contains(&seed));
     let mut world = run.simulation.world;
     for (branch, count) in take_branch_counts() {
@@ -202,6 +210,7 @@ impl RandomRun {
             if self.rng.random_ratio(1, steps_per_append) {
                 self.write_timeline();
             }
+            self.change_retention();
             if self.rng.random_ratio(1, steps_per_operation) {
                 // The operation then meets the append in flight.
                 let latency = self.simulation.world.draw_latency();

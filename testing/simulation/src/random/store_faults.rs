@@ -110,6 +110,13 @@ impl RandomRun {
 
     /// Takes a backup of the catalog, or restores one of those since the last recovery.
     fn restore_store(&mut self) {
+        // The simulated backup holds no segment or checkpoint, so it cannot undo an expiry. A
+        // recovery would also bring back released holds.
+        let catalog = &self.simulation.world.catalog;
+        self.catalog_backups.retain(|backup| {
+            let tables = catalog.compute_batch(backup).tables;
+            tables.archive_starts.is_empty() && tables.holds.is_empty()
+        });
         if self.catalog_backups.is_empty() || self.rng.random() {
             return self
                 .catalog_backups

@@ -15,6 +15,7 @@ mod partial_links;
 mod reads;
 mod recovery;
 mod replacement;
+mod retention;
 mod scenario;
 mod seals;
 mod seeds;

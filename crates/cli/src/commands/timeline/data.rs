@@ -4,14 +4,14 @@ use std::ffi::OsString;
 use std::io::Cursor;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Bytes, BytesMut};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use serde_json::json;
 use tokio::io::{AsyncRead, AsyncReadExt};
-use walbroker_client::{Client, ClientError, GatewayClient, TimelineWriter};
+use walbroker_client::{Client, ClientError, GatewayClient, ReplicaError, TimelineWriter};
 use walbroker_core::Lsn;
 
 use super::TimelineArguments;
@@ -41,7 +41,7 @@ pub(crate) struct AppendArguments {
 pub(crate) struct ReadArguments {
     #[command(flatten)]
     target: TimelineArguments,
-    /// LSN of the first byte [default: the start of the timeline]
+    /// LSN of the first byte [default: the first that has not expired]
     #[arg(long, value_name = "LSN")]
     start_lsn: Option<Lsn>,
     /// LSN after the last byte, which has until --timeout to commit [default: the end of the committed log]
@@ -153,7 +153,8 @@ pub(super) async fn read_data(arguments: ReadArguments) -> anyhow::Result<()> {
         Some(client) => start_gateway_read(&client, &arguments).await?,
         None => start_direct_read(&arguments).await?,
     };
-    while let Some((lsn, mut chunk)) = chunks.try_next().await? {
+    let explain_error = |error| explain_uncommitted_end(error, arguments.end_lsn);
+    while let Some((lsn, mut chunk)) = chunks.try_next().await.map_err(explain_error)? {
         if arguments.target.output.json {
             let value = json!({"lsn": lsn, "data_base64": BASE64_STANDARD.encode(&chunk)});
             chunk = format!("{value}\n").into();
@@ -162,6 +163,29 @@ pub(super) async fn read_data(arguments: ReadArguments) -> anyhow::Result<()> {
         tokio::task::spawn_blocking(move || write_output(&chunk)).await??;
     }
     Ok(())
+}
+
+/// Says so if a read has timed out only because the log has not reached `end_lsn`.
+fn explain_uncommitted_end(error: ClientError, end_lsn: Option<Lsn>) -> anyhow::Error {
+    let (
+        ClientError::Unreadable {
+            timeout, causes, ..
+        },
+        Some(end_lsn),
+    ) = (&error, end_lsn)
+    else {
+        return error.into();
+    };
+    let commit_lsns = Vec::from_iter(causes.0.values().filter_map(|cause| match cause {
+        ReplicaError::Uncommitted { commit_lsn } => Some(commit_lsn),
+        _ => None,
+    }));
+    match commit_lsns.iter().max() {
+        Some(commit_lsn) if commit_lsns.len() >= 2 => anyhow!(
+            "end_lsn {end_lsn} is above the end of the committed log, which is still {commit_lsn} after {timeout:?}"
+        ),
+        _ => error.into(),
+    }
 }
 
 async fn start_gateway_read(
@@ -174,7 +198,7 @@ async fn start_gateway_read(
     }
     let start_lsn = match arguments.start_lsn {
         Some(lsn) => lsn,
-        None => Lsn(client.describe_timeline(timeline).await?.start_lsn),
+        None => Lsn(client.describe_timeline(timeline).await?.archive_start_lsn),
     };
     Ok(client.follow_timeline(timeline, Some(start_lsn)))
 }
@@ -185,7 +209,7 @@ async fn start_direct_read(arguments: &ReadArguments) -> anyhow::Result<Chunks> 
     let reader = client.get_reader();
     let mut lsn = arguments
         .start_lsn
-        .unwrap_or(client.find_timeline(timeline).await?.start_lsn);
+        .unwrap_or(client.get_archive_start_lsn(timeline).await?);
     let chunks = if arguments.follow {
         reader.follow_timeline(timeline, lsn)
     } else {

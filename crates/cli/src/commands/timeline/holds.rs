@@ -2,18 +2,16 @@
 
 use serde_json::json;
 use walbroker_catalog::{CatalogError, Hold};
-use walbroker_client::{Client, GatewayClient};
 use walbroker_core::Lsn;
-use walbroker_proto::Transport;
 
 use super::TimelineArguments;
-use crate::gateways::GatewayAddresses;
+use crate::gateways::{GatewayAddresses, Route};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Keep the log from an LSN on; a hold of this name at or below it stays as it is
     Create(PositionArguments),
-    /// Give up the log below an LSN; a hold never moves back
+    /// Give up the log below an LSN; a hold moves neither back nor above the end of the log
     Advance(PositionArguments),
     /// End a hold
     Release(HoldArguments),
@@ -38,21 +36,9 @@ pub(crate) struct PositionArguments {
     lsn: Lsn,
 }
 
-enum Route {
-    Gateway(GatewayClient),
-    Direct(Client),
-}
-
 impl HoldArguments {
     async fn connect_client(&self) -> anyhow::Result<Route> {
-        let settings = &self.target.client;
-        if let Some(client) = self.gateways.create_client(settings)? {
-            return Ok(Route::Gateway(client));
-        }
-        Transport::new(&settings.transport)?.require_administrator()?;
-        Ok(Route::Direct(
-            Client::connect_without_listing(settings).await?,
-        ))
+        self.gateways.connect_route(&self.target.client).await
     }
 
     async fn find_hold(&self, route: &Route) -> anyhow::Result<Hold> {

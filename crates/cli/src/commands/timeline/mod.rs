@@ -3,10 +3,12 @@
 mod catalog;
 mod data;
 mod diagnosis;
+mod expiry;
 mod holds;
 mod postgres_writer;
 mod repair;
 mod status;
+mod time;
 mod top;
 mod watch;
 
@@ -27,6 +29,8 @@ pub(crate) enum Command {
     Append(data::AppendArguments),
     /// Print committed bytes, trimmed ones included
     Read(data::ReadArguments),
+    /// Print where the committed log ended at a past time
+    Lsn(time::Arguments),
     /// Show the health, each replica's positions, the leases, and what holds back progress
     Status(status::Arguments),
     /// Print progress reports as the broker delivers them, until Ctrl-C
@@ -36,6 +40,8 @@ pub(crate) enum Command {
     /// Create, advance or release a named hold, which keeps the log from an LSN on
     #[command(subcommand)]
     Hold(holds::Command),
+    /// Give up the log below an LSN and delete its segments, irreversibly
+    Expire(expiry::Arguments),
     /// Delete timelines and all their data, irreversibly
     Delete(catalog::DeleteArguments),
     /// List the timelines that retain or lag the most
@@ -61,10 +67,12 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::List(arguments) => catalog::list_timelines(arguments).await,
         Command::Append(arguments) => data::append_data(arguments).await,
         Command::Read(arguments) => data::read_data(arguments).await,
+        Command::Lsn(arguments) => time::print_lsn(arguments).await,
         Command::Status(arguments) => status::print_status(arguments).await,
         Command::Watch(arguments) => watch::watch_timelines(arguments).await,
         Command::SetConsumer(arguments) => catalog::set_consumer(arguments).await,
         Command::Hold(command) => holds::run_command(command).await,
+        Command::Expire(arguments) => expiry::expire_log(arguments).await,
         Command::Delete(arguments) => catalog::delete_timelines(arguments).await,
         Command::Repair(arguments) => repair::repair_timeline(arguments).await,
         Command::Top(arguments) => top::print_ranking(arguments).await,

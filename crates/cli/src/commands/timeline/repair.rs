@@ -154,10 +154,11 @@ async fn find_stopped_log(
         || states
             .iter()
             .any(|state| state.witnessed_lsn > end_lsn || state.alarm == Some(Alarm::LogLost));
+    let catalog = client.get_catalog_client().get_catalog();
     let reported_lsn = states
         .iter()
         .flat_map(|state| [state.progress.uploaded_lsn, state.progress.page_durable_lsn])
-        .fold(spec.start_lsn, Lsn::max);
+        .fold(catalog.get_archive_start_lsn(spec), Lsn::max);
     Ok(is_stopped.then_some(StoppedLog {
         end_lsn,
         reported_lsn,

@@ -222,3 +222,71 @@ async fn append_without_a_quorum_names_the_replicas_and_succeeds_when_repeated()
     .await;
     assert_eq!(read_log(&mut stub, &timeline).await, b"abc");
 }
+
+/// The gateway's own timeout exceeds the test's.
+#[tokio::test]
+async fn gateway_that_reaches_no_log_node_is_not_ready_and_ends_its_calls() {
+    let mut cluster = TestCluster::start(|settings| {
+        (settings.page_server_count, settings.gateway_count) = (0, 1);
+        settings.gateway_arguments.push("--timeout=1h".to_owned());
+    })
+    .await;
+    let timeline = create_timeline(&cluster).await;
+    let mut stub = connect_stub(&cluster, 1, WRITER);
+    let append = build_append(&timeline, open_timeline(&mut stub, &timeline).await, 0, "a");
+    let request = walbroker_proto::v1::SubscribeRequest {
+        timeline: timeline.clone(),
+        start_lsn: Some(1),
+    };
+    let mut responses = stub.subscribe(request).await.unwrap().into_inner();
+    responses.message().await.unwrap();
+    let names = [1, 2, 3].map(|id| NodeName::LogNode(NodeId(id)));
+    for name in names {
+        cluster.get_node_mut(name).pause_process().unwrap();
+    }
+    let calls = async { tokio::join!(stub.append(append.clone()), responses.message()) };
+    let (append_result, response) = tokio::time::timeout(TIMEOUT, calls).await.unwrap();
+    let failure = expect_reason(append_result, Reason::Unavailable);
+    assert!(failure.message.contains("reaches no log node"), "{failure}");
+    expect_reason(response, Reason::Unavailable);
+    let readiness = cluster.get_node(FIRST_GATEWAY).wait_until_ready();
+    assert!(
+        tokio::time::timeout(Duration::from_millis(500), readiness)
+            .await
+            .is_err()
+    );
+
+    for name in names {
+        cluster.get_node_mut(name).resume_process().unwrap();
+    }
+    cluster.wait_until_ready(FIRST_GATEWAY).await.unwrap();
+    wait_until("the append succeeds", async || {
+        stub.append(append.clone()).await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn client_without_tls_and_a_read_beyond_the_end_get_their_cause() {
+    use crate::support::{build_command, expect_failure};
+
+    let cluster = start_cluster().await;
+    let (timeline, address) = (
+        create_timeline(&cluster).await,
+        &cluster.get_gateway_addresses()[0],
+    );
+    cluster
+        .run_command(&["timeline", "append", &timeline, "abc"])
+        .await;
+    let read = ["timeline", "read", &timeline, "--timeout=3s"];
+    let mut command = build_command(cluster.get_directory(), &read);
+    command.args(["--gateway", address]);
+    expect_failure(command, "set --tls-directory").await;
+    let mut command = cluster.build_command(&read);
+    command.arg("--end-lsn=99");
+    expect_failure(
+        command,
+        "end_lsn 99 is above the end of the committed log, which is still 3",
+    )
+    .await;
+}

@@ -117,6 +117,9 @@ async fn trimming_follows_the_lowest_hold_through_a_restart() {
 async fn tenant_changes_its_hold_with_the_command_line() {
     let cluster = start_cluster().await;
     let timeline = create_timeline(&cluster).await;
+    cluster
+        .run_command(&["timeline", "append", &timeline, "123456789"])
+        .await;
     let transport = cluster.create_transport_settings(WRITER).unwrap();
     for (arguments, expected) in [
         (&["create", "--lsn=5"][..], "keeps the log from LSN 5"),
@@ -162,6 +165,13 @@ async fn invalid_or_foreign_changes_of_holds_name_their_cause() {
             .message
             .contains("cannot move back")
     );
+    cluster
+        .run_command(&["timeline", "append", &timeline, &"a".repeat(20)])
+        .await;
+    let result = stub
+        .advance_hold(build_request(&timeline, "backup", hold.id, 21))
+        .await;
+    assert_eq!(expect_reason(result, Reason::AfterEnd).lsn, Some(Lsn(20)));
     let result = stub
         .advance_hold(build_request(&timeline, "backup", hold.id + 1, 20))
         .await;

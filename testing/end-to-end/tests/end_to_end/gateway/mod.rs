@@ -7,6 +7,7 @@ mod faulty_tenant;
 mod holds;
 mod language_clients;
 mod limits;
+mod retention;
 mod revocation;
 mod subscriptions;
 mod timelines;

@@ -1,0 +1,137 @@
+//! `walbroker retention`: the policies that expire log by age.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde_json::json;
+use walbroker_client::{ClientSettings, PolicyPreview, RetentionPolicy, RetentionScope};
+
+use crate::gateways::{GatewayAddresses, Route};
+use crate::output::{OutputArguments, format_count};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Set how long log stays; what expires is deleted irreversibly
+    Set(SetArguments),
+    /// Remove a policy, so that the tenant's or the cluster's applies
+    Clear(ChangeArguments),
+    /// Show the policy that applies, and where it is set
+    Show(ScopeArguments),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ScopeArguments {
+    /// `cluster`, `tenant:ID`, or the id of a timeline. The narrowest policy decides
+    #[arg(value_parser = parse_scope)]
+    scope: RetentionScope,
+    #[command(flatten)]
+    client: ClientSettings,
+    #[command(flatten)]
+    gateways: GatewayAddresses,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ChangeArguments {
+    #[command(flatten)]
+    target: ScopeArguments,
+    /// Print what would expire at once, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct SetArguments {
+    /// Age from which segments expire, such as 7d, or `unlimited`
+    #[arg(long, value_name = "DURATION", value_parser = parse_policy)]
+    max_age: RetentionPolicy,
+    #[command(flatten)]
+    change: ChangeArguments,
+}
+
+fn parse_scope(text: &str) -> Result<RetentionScope, &'static str> {
+    let scope = match text.strip_prefix("tenant:") {
+        Some(tenant) => tenant.parse().ok().map(RetentionScope::Tenant),
+        None if text == "cluster" => Some(RetentionScope::Cluster),
+        None => text.parse().ok().map(RetentionScope::Timeline),
+    };
+    scope.ok_or("expected `cluster`, `tenant:ID` or 32 hexadecimal digits")
+}
+
+fn parse_policy(text: &str) -> Result<RetentionPolicy, humantime::DurationError> {
+    let max_age = (text != "unlimited").then(|| humantime::parse_duration(text));
+    let to_seconds = |age: Duration| {
+        age.as_secs()
+            .saturating_add((age.subsec_nanos() > 0).into())
+    };
+    let max_age_seconds = max_age.transpose()?.map(to_seconds);
+    Ok(RetentionPolicy { max_age_seconds })
+}
+
+pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
+    let (arguments, policy) = match command {
+        Command::Set(arguments) => (arguments.change, Some(arguments.max_age)),
+        Command::Clear(arguments) => (arguments, None),
+        Command::Show(target) => {
+            return print_policy(&target.connect_route().await?, &target).await;
+        }
+    };
+    let (target, scope) = (&arguments.target, arguments.target.scope);
+    let route = target.connect_route().await?;
+    if arguments.dry_run {
+        let preview = match route {
+            Route::Gateway(client) => client.preview_retention_policy(scope, policy).await?,
+            Route::Direct(client) => client.preview_retention_policy(scope, policy).await?,
+        };
+        return target.output.print_value(&preview, format_preview);
+    }
+    match &route {
+        Route::Gateway(client) => client.set_retention_policy(scope, policy).await?,
+        Route::Direct(client) => client.set_retention_policy(scope, policy).await?,
+    }
+    print_policy(&route, target).await
+}
+
+impl ScopeArguments {
+    async fn connect_route(&self) -> anyhow::Result<Route> {
+        self.gateways.connect_route(&self.client).await
+    }
+}
+
+fn format_preview(preview: &PolicyPreview) -> String {
+    let timelines = format_count(preview.timeline_count, "timeline");
+    let summary = format!(
+        "would expire {} of {timelines}",
+        ByteSize(preview.byte_count)
+    );
+    match preview.unchecked_timeline_count {
+        0 => summary,
+        count => format!(
+            "{summary}, and could not check {}, because the store or a page server did not answer",
+            format_count(count, "timeline")
+        ),
+    }
+}
+
+async fn print_policy(route: &Route, target: &ScopeArguments) -> anyhow::Result<()> {
+    let scope = target.scope;
+    let policy = match route {
+        Route::Gateway(client) => client.get_retention_policy(scope).await?,
+        Route::Direct(client) => client.get_retention_policy(scope).await?,
+    };
+    let (source, policy) = policy.unzip();
+    let policy = policy.unwrap_or_default();
+    let limit = match policy.get_max_age() {
+        Some(age) => format!("its log for {}", humantime::format_duration(age)),
+        None => "all its log".to_owned(),
+    };
+    let cause = source.map_or("default".to_owned(), |source| {
+        format!("the policy of {source}")
+    });
+    let value =
+        json!({"scope": scope, "max_age_seconds": policy.max_age_seconds, "source": source});
+    target
+        .output
+        .print_value(&value, |_| format!("{scope} keeps {limit}, by {cause}"))
+}

@@ -1,0 +1,151 @@
+//! Sets and previews retention policies, with a certificate that may change the catalog.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::Serialize;
+use tokio::time::timeout;
+use tonic::Status;
+use walbroker_catalog::{Catalog, Change, NodeState, RetentionPolicy, RetentionScope};
+use walbroker_core::NodeId;
+use walbroker_core::progress::NodeRole;
+use walbroker_proto::v1::{PreviewPolicyRequest, SetRetentionPolicyResponse};
+
+use super::describe_failure;
+use crate::{Client, ClientError};
+
+/// A healthy node begins to answer after one read of the catalog.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each part of an answer takes some thousand small reads of the store.
+const PART_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What would expire at once under a policy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct PolicyPreview {
+    pub timeline_count: u64,
+    pub byte_count: u64,
+    /// The timelines that are not counted because the store or their page server gave no answer.
+    pub unchecked_timeline_count: u64,
+}
+
+impl PolicyPreview {
+    pub(crate) fn add_response(mut self, response: SetRetentionPolicyResponse) -> Self {
+        self.timeline_count += response.timeline_count;
+        self.byte_count += response.byte_count;
+        self.unchecked_timeline_count += response.unchecked_timeline_count;
+        self
+    }
+}
+
+impl Client {
+    /// Returns the policy that decides for `scope`, and where it is set. `None` keeps everything.
+    pub async fn get_retention_policy(
+        &self,
+        scope: RetentionScope,
+    ) -> Result<Option<(RetentionScope, RetentionPolicy)>, ClientError> {
+        Ok(self
+            .look_up_scope(scope)
+            .await?
+            .find_effective_policy(scope))
+    }
+
+    /// Sets the policy of `scope`, or removes it. What it expires cannot be restored.
+    pub async fn set_retention_policy(
+        &self,
+        scope: RetentionScope,
+        policy: Option<RetentionPolicy>,
+    ) -> Result<(), ClientError> {
+        self.check_policy(scope, policy).await?;
+        let changes = vec![Change::SetRetentionPolicy { scope, policy }];
+        self.get_catalog_client()
+            .commit_unconditionally(changes)
+            .await?;
+        Ok(())
+    }
+
+    /// Returns what would expire in `scope` at once after [`Self::set_retention_policy`], and changes
+    /// nothing. It needs a running log node of every timeline.
+    pub async fn preview_retention_policy(
+        &self,
+        scope: RetentionScope,
+        policy: Option<RetentionPolicy>,
+    ) -> Result<PolicyPreview, ClientError> {
+        let catalog = self.check_policy(scope, policy).await?;
+        let log_nodes = catalog
+            .iter_nodes()
+            .filter(|node| node.role == NodeRole::LogNode && node.state != NodeState::Removed);
+        let mut nodes = Vec::from_iter(log_nodes.map(|node| node.id));
+        let (mut absent_nodes, mut causes) = (Vec::<NodeId>::new(), Vec::new());
+        // Replicas are in three racks, so each timeline has a member outside any two.
+        while count_racks(&catalog, &absent_nodes) <= 2 {
+            let request = PreviewPolicyRequest {
+                scope: Some(scope.into()),
+                policy: policy.map(Into::into),
+                absent_nodes: absent_nodes.iter().map(|node| node.0).collect(),
+            };
+            let preview = |&node| self.preview_on_node(&catalog, node, request.clone());
+            let (results, mut total) = (join_all(nodes.iter().map(preview)).await, Vec::new());
+            for (node, result) in std::mem::take(&mut nodes).into_iter().zip(results) {
+                match result {
+                    Ok(responses) => {
+                        nodes.push(node);
+                        total.extend(responses);
+                    }
+                    Err(status) => {
+                        absent_nodes.push(node);
+                        causes.push(describe_failure(node, status));
+                    }
+                }
+            }
+            if absent_nodes.len() == request.absent_nodes.len() {
+                return Ok(total
+                    .into_iter()
+                    .fold(PolicyPreview::default(), PolicyPreview::add_response));
+            }
+        }
+        Err(ClientError::NoAnswer(causes.join("; ")))
+    }
+
+    async fn preview_on_node(
+        &self,
+        catalog: &Catalog,
+        node: NodeId,
+        request: PreviewPolicyRequest,
+    ) -> Result<Vec<SetRetentionPolicyResponse>, Status> {
+        let to_status = |_| Status::unavailable("no answer in time");
+        let mut client = self.connect_retention(catalog, node)?;
+        let call = timeout(START_TIMEOUT, client.preview_policy(request));
+        let (mut parts, mut responses) = (call.await.map_err(to_status)??.into_inner(), Vec::new());
+        while let Some(part) = timeout(PART_TIMEOUT, parts.message())
+            .await
+            .map_err(to_status)??
+        {
+            responses.push(part);
+        }
+        Ok(responses)
+    }
+
+    /// Returns the current catalog, or the error that a commit of the policy would have.
+    async fn check_policy(
+        &self,
+        scope: RetentionScope,
+        policy: Option<RetentionPolicy>,
+    ) -> Result<Arc<Catalog>, ClientError> {
+        let catalog = self.look_up_scope(scope).await?;
+        catalog.plan_batch([Change::SetRetentionPolicy { scope, policy }])?;
+        Ok(catalog)
+    }
+
+    async fn look_up_scope(&self, scope: RetentionScope) -> Result<Arc<Catalog>, ClientError> {
+        if let RetentionScope::Timeline(timeline) = scope {
+            self.find_timeline(timeline).await?;
+        }
+        Ok(self.get_catalog_client().refresh_catalog().await?)
+    }
+}
+
+fn count_racks(catalog: &Catalog, nodes: &[NodeId]) -> usize {
+    let specs = nodes.iter().filter_map(|&node| catalog.get_node(node));
+    std::collections::BTreeSet::from_iter(specs.map(|spec| &spec.rack)).len()
+}

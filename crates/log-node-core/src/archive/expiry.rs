@@ -1,0 +1,71 @@
+//! A replica neither serves, uploads nor compares the log below the catalog's `archive_start_lsn`.
+//!
+//! That LSN is looked up only when a request or a transfer needs it, so an expiry costs a replica
+//! nothing, and wakes none. A node with an older catalog can still serve the right bytes or upload
+//! them again, and sweeps those once it has the expiry.
+
+use walbroker_core::progress::Progress;
+use walbroker_core::protocol::Refusal;
+use walbroker_core::{Lsn, SegmentIndex, TimelineId};
+
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::{Event, LogNode, UploadOutcome};
+
+impl Replica {
+    fn get_archive_start_lsn(&self, context: &Context) -> Lsn {
+        context.holds.catalog.get_archive_start_lsn(&self.spec)
+    }
+
+    /// Fails if the byte at `lsn` precedes the log or has expired.
+    pub(crate) fn check_unexpired(&self, context: &Context, lsn: Lsn) -> Result<(), Refusal> {
+        let start_lsn = self.get_archive_start_lsn(context);
+        if lsn < start_lsn {
+            return Err(Refusal::BeforeStart { start_lsn });
+        }
+        Ok(())
+    }
+
+    /// Counts the expired segments as uploaded, which they were.
+    pub(super) fn skip_expired_uploads(&mut self, context: &mut Context) {
+        let lsn = self.get_archive_start_lsn(context);
+        if lsn > self.uploader.get_uploaded_lsn() {
+            self.learn_uploaded(context, lsn);
+        }
+    }
+
+    /// Ends the due comparison of `segment` if that has expired, and returns whether it has.
+    pub(super) fn skip_expired_comparison(
+        &mut self,
+        context: &mut Context,
+        segment: SegmentIndex,
+    ) -> bool {
+        let lsn = self.spec.segment_size.get_range(segment).start;
+        let is_expired = self.check_unexpired(context, lsn).is_err();
+        if is_expired {
+            self.finish_comparison(context, segment, UploadOutcome::Stored);
+        }
+        is_expired
+    }
+}
+
+impl Event {
+    /// Returns the timeline of which the event may have made another segment expirable.
+    pub fn find_archived_timeline(&self) -> Option<TimelineId> {
+        match *self {
+            Self::Trimmed { timeline, .. } | Self::UploadFinished { timeline, .. } => {
+                Some(timeline)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl LogNode {
+    /// Returns the progress of the replica of `timeline`, and does not wake it.
+    pub fn find_progress(&self, timeline: TimelineId) -> Option<Progress> {
+        let replica = self.replicas.get_replica(timeline);
+        let progress = replica.map(Replica::build_progress);
+        progress.or_else(|| self.find_hibernating_progress(timeline))
+    }
+}

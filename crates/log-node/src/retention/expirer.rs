@@ -1,0 +1,163 @@
+//! The driver of [`AgeSchedule`].
+
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::{StreamExt, stream};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use walbroker_catalog::{Catalog, Change, Expiry, TimelineSpec};
+use walbroker_client::internal::{Clock, limit_to_checkpoints};
+use walbroker_core::TimelineId;
+use walbroker_log_node_core::LogNode;
+use walbroker_retention_core::{AgeCheck, AgeSchedule};
+
+use super::Retention;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Their progress takes the event loop about 1 ms.
+pub(super) const MAX_TIMELINES_PER_ROUND: usize = 1024;
+const MAX_PARALLEL_SEARCHES: usize = 16;
+/// The schedule raises it to the timeline's check interval.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The result of [`Retention::check_timelines`].
+#[derive(Default)]
+pub(super) struct Round {
+    /// Each raises its timeline's `archive_start_lsn`.
+    pub(super) expiries: Vec<Expiry>,
+    checks: Vec<AgeCheck>,
+    /// The timelines about which the store or the page server gave no answer.
+    pub(super) failed_timelines: Vec<TimelineId>,
+}
+
+impl Retention {
+    /// Returns only if a step panics.
+    pub(super) async fn expire_by_age(
+        self,
+        mut archived_timelines: mpsc::UnboundedReceiver<TimelineId>,
+    ) -> Option<()> {
+        let (clock, mut schedule, mut version) =
+            (Clock::start(), AgeSchedule::new(self.node), None);
+        loop {
+            let (now, catalog) = (clock.now(), self.catalog.get_catalog());
+            if version.replace(catalog.get_version()) != Some(catalog.get_version()) {
+                let catalog = catalog.clone();
+                let update = spawn_blocking(move || {
+                    schedule.handle_catalog(now, &catalog);
+                    schedule
+                });
+                schedule = update.await.ok()?;
+            }
+            while let Ok(timeline) = archived_timelines.try_recv() {
+                schedule.handle_progress(now, timeline);
+            }
+            let timelines = schedule.take_due_timelines(now, MAX_TIMELINES_PER_ROUND);
+            if timelines.is_empty() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            let result = self.run_round(&catalog, timelines.clone()).await;
+            let delays = result.unwrap_or_else(|error| {
+                tracing::warn!(error = format!("{error:#}"), "cannot expire log by age");
+                timelines
+                    .iter()
+                    .map(|(spec, _)| (spec.id, RETRY_DELAY))
+                    .collect()
+            });
+            for (timeline, delay) in delays {
+                schedule.schedule_check(clock.now(), timeline, delay);
+            }
+        }
+    }
+
+    /// Returns when to check each timeline again, unless it has nothing left to expire.
+    async fn run_round(
+        &self,
+        catalog: &Catalog,
+        timelines: Vec<(TimelineSpec, Duration)>,
+    ) -> anyhow::Result<Vec<(TimelineId, Duration)>> {
+        let round = self.check_timelines(catalog, timelines).await?;
+        if let Some(timeline) = round.failed_timelines.first() {
+            let count = round.failed_timelines.len();
+            tracing::warn!(%timeline, count, "cannot expire log: the store or a page server does not answer");
+        }
+        if !round.expiries.is_empty() {
+            let changes = round.expiries.into_iter().map(Change::ExpireLog);
+            self.catalog
+                .commit_unconditionally(changes.collect())
+                .await?;
+        }
+        let catalog = self.catalog.get_catalog();
+        let find_delay = |check: &AgeCheck| Some((check.spec.id, check.get_next_delay(&catalog)?));
+        let retries = round
+            .failed_timelines
+            .iter()
+            .map(|&timeline| (timeline, RETRY_DELAY));
+        Ok(round
+            .checks
+            .iter()
+            .filter_map(find_delay)
+            .chain(retries)
+            .collect())
+    }
+
+    /// Finds what of each of `timelines` has the age beside it. It wakes none, and changes nothing.
+    pub(super) async fn check_timelines(
+        &self,
+        catalog: &Catalog,
+        timelines: Vec<(TimelineSpec, Duration)>,
+    ) -> anyhow::Result<Round> {
+        let add_progress = move |node: &LogNode| {
+            let entries = timelines.into_iter();
+            Vec::from_iter(entries.map(|(spec, age)| (spec, age, node.find_progress(spec.id))))
+        };
+        let entries = self.queries.query_node(add_progress).await;
+        let mut entries = entries.context("the node is stopping")?;
+        let (store, mut round) = (self.catalog.get_store(), Round::default());
+        entries.retain(|(spec, _, progress)| {
+            progress.is_some_and(|progress| AgeCheck::is_needed(catalog, spec, &progress))
+        });
+        if entries.is_empty() {
+            return Ok(round);
+        }
+        let unix_seconds = store.read_earliest_time(self.node).await?;
+        let searches = stream::iter(entries).map(|(spec, age, progress)| async move {
+            let progress = progress.unwrap_or_default();
+            let mut check = AgeCheck::new(catalog, spec, &progress, age, unix_seconds);
+            let result = store.search_segments(spec.id, &mut check.search).await;
+            (check, progress, result)
+        });
+        let results: Vec<_> = searches
+            .buffer_unordered(MAX_PARALLEL_SEARCHES)
+            .collect()
+            .await;
+        let mut old_timelines = Vec::new();
+        for (check, progress, result) in results {
+            if result.is_err() {
+                round.failed_timelines.push(check.spec.id);
+                continue;
+            }
+            if check.has_old_segment(catalog) {
+                old_timelines.push((check.spec, progress));
+            }
+            round.checks.push(check);
+        }
+        let progresses = limit_to_checkpoints(&self.transport, catalog, old_timelines).await;
+        for check in round
+            .checks
+            .iter()
+            .filter(|check| check.has_old_segment(catalog))
+        {
+            match progresses.get(&check.spec.id) {
+                Some(progress) => {
+                    let expiry = check.plan_expiry(catalog, progress);
+                    let is_higher = expiry.lsn > catalog.get_archive_start_lsn(&check.spec);
+                    round.expiries.extend(is_higher.then_some(expiry));
+                }
+                None => round.failed_timelines.push(check.spec.id),
+            }
+        }
+        Ok(round)
+    }
+}

@@ -1,0 +1,158 @@
+//! The server side of the `Retention` service.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tonic::{Request, Response, Status};
+use walbroker_catalog::{Catalog, Change, RetentionScope, TimelineSpec};
+use walbroker_core::NodeId;
+use walbroker_proto::v1::{
+    FindLsnRequest, FindLsnResponse, PreviewPolicyRequest, SetRetentionPolicyResponse,
+    retention_server,
+};
+use walbroker_proto::{Identity, retention::parse_scope};
+
+use super::Retention;
+use super::commit_times::get_unix_millis;
+use super::expirer::MAX_TIMELINES_PER_ROUND;
+
+/// Each can read a day of windows.
+const MAX_PARALLEL_LOOKUPS: usize = 8;
+/// Covers the difference between the caller's clock and this node's.
+const MAX_FUTURE_DURATION: Duration = Duration::from_secs(1);
+
+pub(crate) struct RetentionService {
+    retention: Retention,
+    lookup_permits: Semaphore,
+}
+
+impl RetentionService {
+    pub(super) fn new(retention: Retention) -> Self {
+        Self {
+            retention,
+            lookup_permits: Semaphore::new(MAX_PARALLEL_LOOKUPS),
+        }
+    }
+
+    /// Tenants ask a gateway, which limits each one's rate.
+    fn authorize_caller<T>(&self, request: &Request<T>) -> Result<(), Status> {
+        match self.retention.transport.get_identity(request)? {
+            Identity::Unrestricted | Identity::Admin | Identity::Gateway(_) => Ok(()),
+            identity => Err(Status::permission_denied(format!(
+                "{identity} is neither a gateway nor an administrator"
+            ))),
+        }
+    }
+}
+
+/// Returns the timelines in `scope` whose first member outside `absent_nodes` is `node`, with their ages.
+fn list_own_timelines(
+    catalog: &Catalog,
+    scope: RetentionScope,
+    node: NodeId,
+    absent_nodes: &[u32],
+) -> Vec<(TimelineSpec, Duration)> {
+    let is_own = |spec: &TimelineSpec| {
+        let mut members = spec.membership.members.into_iter();
+        scope.contains(spec)
+            && members.find(|member| !absent_nodes.contains(&member.0)) == Some(node)
+    };
+    let specs = catalog.iter_node_timelines(node).filter(is_own);
+    specs
+        .filter_map(|spec| Some((spec, catalog.find_max_age(spec.id)?)))
+        .collect()
+}
+
+impl Retention {
+    async fn preview_timelines(
+        self,
+        catalog: Arc<Catalog>,
+        timelines: Vec<(TimelineSpec, Duration)>,
+    ) -> Result<SetRetentionPolicyResponse, Status> {
+        let round = self.check_timelines(&catalog, timelines).await;
+        let round = round.map_err(convert_error)?;
+        let mut response = SetRetentionPolicyResponse {
+            unchecked_timeline_count: round.failed_timelines.len() as u64,
+            ..SetRetentionPolicyResponse::default()
+        };
+        for expiry in round.expiries {
+            if let Some(spec) = catalog.get_timeline(expiry.timeline) {
+                response.timeline_count += 1;
+                response.byte_count += expiry.lsn - catalog.get_archive_start_lsn(&spec);
+            }
+        }
+        Ok(response)
+    }
+}
+
+fn convert_error(error: impl Into<anyhow::Error>) -> Status {
+    Status::unavailable(format!("{:#}", error.into()))
+}
+
+#[tonic::async_trait]
+impl retention_server::Retention for RetentionService {
+    type PreviewPolicyStream = BoxStream<'static, Result<SetRetentionPolicyResponse, Status>>;
+
+    async fn preview_policy(
+        &self,
+        request: Request<PreviewPolicyRequest>,
+    ) -> Result<Response<Self::PreviewPolicyStream>, Status> {
+        self.authorize_caller(&request)?;
+        let (request, retention) = (request.into_inner(), self.retention.clone());
+        let scope = parse_scope(request.scope).map_err(Status::invalid_argument)?;
+        let policy = request.policy.map(Into::into);
+        let catalog = retention.catalog.refresh_catalog().await;
+        let mut catalog = Catalog::clone(&*catalog.map_err(convert_error)?);
+        catalog
+            .apply_changes([Change::SetRetentionPolicy { scope, policy }])
+            .map_err(|error| Status::failed_precondition(error.to_string()))?;
+        let listing = spawn_blocking(move || {
+            let timelines =
+                list_own_timelines(&catalog, scope, retention.node, &request.absent_nodes);
+            let rounds = timelines.chunks(MAX_TIMELINES_PER_ROUND).map(<[_]>::to_vec);
+            (Vec::from_iter(rounds), Arc::new(catalog))
+        });
+        let (rounds, catalog) = listing.await.map_err(convert_error)?;
+        let preview = move |timelines| {
+            retention
+                .clone()
+                .preview_timelines(catalog.clone(), timelines)
+        };
+        Ok(Response::new(stream::iter(rounds).then(preview).boxed()))
+    }
+
+    async fn find_replica_lsn(
+        &self,
+        request: Request<FindLsnRequest>,
+    ) -> Result<Response<FindLsnResponse>, Status> {
+        self.authorize_caller(&request)?;
+        let FindLsnRequest {
+            timeline,
+            unix_millis,
+        } = request.into_inner();
+        let timeline = timeline.parse();
+        let timeline =
+            timeline.map_err(|_| Status::invalid_argument("timeline is not a timeline id"))?;
+        let future_duration = Duration::from_millis(unix_millis.saturating_sub(get_unix_millis()));
+        if future_duration > MAX_FUTURE_DURATION {
+            return Err(Status::out_of_range(format!(
+                "the time is {future_duration:?} in the future"
+            )));
+        }
+        let catalog = self.retention.catalog.get_catalog();
+        let spec = catalog.require_timeline(timeline).map_err(convert_error)?;
+        let _permit = self.lookup_permits.acquire().await;
+        // The commits until then have yet to happen.
+        tokio::time::sleep(future_duration).await;
+        let answer = self.retention.find_replica_lsn(spec, unix_millis).await;
+        let answer = answer.map_err(convert_error)?;
+        Ok(Response::new(FindLsnResponse {
+            lsn: answer.lsn.0,
+            is_exact: answer.is_exact,
+        }))
+    }
+}

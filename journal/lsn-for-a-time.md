@@ -1,0 +1,35 @@
+# An LSN for a time
+
+## Problem
+
+A restore to "just before 09:30" needs the end of the log at that time, to within a second. Records carry no time, a log is only bytes, and a
+hibernating replica has 256 bytes.
+
+## Options
+
+The figures are estimates for the region: a million active timelines with three appends a second, and 3,000 suspensions a second.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Thinned samples in each replica's metadata | None in the store | 32 samples give a second's precision for half a minute. |
+| The segments' modification times | None | A segment of an average timeline spans three hours. It is the fallback. |
+| An object per timeline, with each segment and suspension | 3,000 PUTs a second, or $39,000 a month, and 1 GB per node for the open segments | Rejected |
+| Files on each log node | 14 GB a day outside `disk_budget`, and lost with the disk | Rejected |
+| **One object per node every 5 minutes, for 24 hours** | 0.3 PUTs a second, and about 50 MB of memory per node | Chosen |
+
+Reports to the broker already carry `commit_lsn`, but only once a second, and without the value before. So the replica emits a sample for each
+increase, and the driver dates them once per tick, off the event loop.
+
+## Idle periods
+
+A timeline that was idle at the time has no sample near it. Each series therefore starts with the LSN before its first sample, and a search goes
+forward to the next series, or to the replica's present LSN. That is valid only if no window between is lost, so consecutive windows share a boundary.
+Across a gap, the search goes back instead, which is always a lower bound, and exact if both directions agree.
+
+The worst case reads all 288 windows on each replica, two small reads each. A tree of merged windows would need about 16, and a filter per window
+47 MB of memory. Neither seemed worth it for a call that people make, so a gateway limits each tenant to two a second.
+
+## What an answer means
+
+Every answer is a lower bound, because a sample is dated after its commit. A replica that was cut off answers too low without knowing it, so the client
+takes the maximum, and calls it exact only with two exact answers. A property test compares each answer with the true history under random flushes and crashes.

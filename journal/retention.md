@@ -1,0 +1,66 @@
+# Retention
+
+## Problem
+
+The reference fleet adds 131 TB of history a month, and nothing ever left the store. Expiry had to be safe beside holds, consumers and returning
+replicas, free its space within an hour, and cost in proportion to what expires. The region has 20 million timelines, of which 95% hibernate.
+
+## The fact that permits a deletion
+
+| Option | Verdict |
+|---|---|
+| A field of `TimelineSpec` | Rejected. A replica stores its spec, so each expiry would wake three replicas and write three disks. |
+| A field of each replica's metadata | Rejected. A hold is in the catalog, and only one order of both decides their race. |
+| **A table of the catalog** | Chosen. A replica looks it up only when a read, an upload or a comparison needs it. It costs about 60 bytes on every node for each timeline that has ever expired: 1.2 GB if all 20 million have. A column of the snapshot would take 3 bytes, and is open. |
+
+The limits of an expiry are of two kinds. Uploaded and durable LSNs only rise, so any old report is a safe bound, and the author applies it. Holds, the
+consumer's identity and the policy can fall, so the commit applies them again. The commit lowers an expiry instead of refusing it, which lets a
+node put a thousand in one proposal. Branches belong in `find_catalog_limit`.
+
+Three rules were not in the design on paper:
+
+- **`page_durable_lsn` is not enough for a shard.** After a lost run, the page server falls back and replays from the log, while the replicas keep
+  the higher value. An expiry now also asks the shard's owner for its current checkpoint. Loading the manifests on each log node would read the
+  indexes of every shard.
+- **A recovery does not take the maximum for a shard's timeline.** The restored checkpoint can lie below an expiry that the nodes remember, while the
+  backup still has those segments. The maximum would have deleted the only way to rebuild the pages.
+- **An expiry names its consumer.** One that was planned without a consumer could otherwise pass the first one's position.
+
+The last stored segment stays, as designed. Without it an idle timeline would keep up to 16 MiB less, but `timeline repair` finds the end of a log in the store.
+
+## Age
+
+| Option | Verdict |
+|---|---|
+| The index of commit times ([lsn-for-a-time.md](lsn-for-a-time.md)) as a queue: the window that is `max_age` old lists what to expire | Rejected, although it needs no state per timeline. History from before the upgrade has no index, a lost window would keep log forever, and each distinct age needs its own cursor. |
+| A scan of all timelines each hour | 20 million listings an hour, or $72,000 a month. |
+| **The store's modification times, and a due time per timeline that has something to expire** | Chosen. A check is a binary search with one-byte reads, which cost a twelfth of a listing and work on stores that list in no order. A timeline leaves the schedule with its last expirable segment. |
+
+A start, or a new policy of a cluster or a tenant, visits the node's own timelines once, in memory and in parts of 1,024.
+
+Members need no election: each waits one check interval longer than the one before it, and then finds the work done. A failure detector would miss a
+member that runs but cannot reach the store. The price is that all three search.
+
+The present is the earlier of the store's clock and the node's, because one clock a year ahead would otherwise delete everything. The recording
+S3 service stated no modification time, so a store without one expires nothing.
+
+## Sweeps
+
+The old collector took 100 due sweeps, ran four at a time in order, and waited for all before the next 100. One request that hung until its timeout
+stopped the node's sweeps. A PUT of a node that had died was left to the hourly listing of the whole store, and so was a queue above 50,000 timelines.
+
+| Option | Verdict |
+|---|---|
+| A queue in the catalog, which any node works off | Rejected. It doubles the commits of a deletion, and a cluster before `cluster upgrade` would need the old way too. |
+| **Each member's own queue, as before, as a state machine** | Chosen. 32 sweeps run independently. Members start 5 s apart, and two sweep again after the last possible PUT: 5 listings instead of 6. |
+
+Expiries have their own queue file. Release 0.5.0 would read an entry of the old file as a deletion.
+
+The listing of the whole store stays for what all three members miss. It now reads pages, also finds expired segments, and becomes rarer as the fleet
+grows. A recovery asks for one at once, because a backup brings garbage back.
+
+MEASUREMENTS
+
+## What the tests found
+
+FINDINGS

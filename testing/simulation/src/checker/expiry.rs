@@ -1,0 +1,198 @@
+//! Retention: only log that nobody needs expires, only expired log is deleted, and all of it is.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use walbroker_catalog::{Catalog, Change, RetentionScope, TimelineSpec};
+use walbroker_core::{Lsn, NodeId, SegmentIndex, TimelineId};
+use walbroker_log_node_core::Action;
+
+use crate::store::StoreRequest;
+use crate::timeline::round_to_segment;
+use crate::world::{Event, World};
+use crate::{SEGMENT_BYTES, Simulation};
+
+/// Covers the short policies of the simulation, a retry, and the sweep after a late PUT.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// When each stored segment appeared.
+pub(crate) type SegmentTimes = BTreeMap<(TimelineId, SegmentIndex), Duration>;
+
+/// Repeats the rule of the catalog, without its code.
+fn find_max_age(catalog: &Catalog, spec: &TimelineSpec) -> Option<Duration> {
+    let scopes = [
+        RetentionScope::Timeline(spec.id),
+        RetentionScope::Tenant(spec.tenant),
+        RetentionScope::Cluster,
+    ];
+    let mut policies = scopes
+        .map(|scope| catalog.get_retention_policy(scope))
+        .into_iter();
+    policies.find_map(|policy| policy)?.get_max_age()
+}
+
+impl World {
+    /// Returns the first LSN of a live timeline that has not expired.
+    pub(crate) fn find_archive_start_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
+        let spec = self.catalog.get_timeline(timeline)?;
+        Some(self.catalog.get_archive_start_lsn(&spec))
+    }
+
+    pub(crate) fn record_segment_times(&mut self) {
+        for &key in self.store.segments.keys() {
+            self.segment_times.entry(key).or_insert(self.now);
+        }
+    }
+
+    pub(crate) fn find_segment_time(
+        &self,
+        timeline: TimelineId,
+        index: SegmentIndex,
+    ) -> Option<Duration> {
+        let time = self.segment_times.get(&(timeline, index)).copied();
+        time.filter(|_| self.store.segments.contains_key(&(timeline, index)))
+    }
+
+    /// Returns whether a PUT of a segment is in flight. It stands in for the knowledge of its sender,
+    /// and for the last sweep, which no run is long enough to reach.
+    pub(crate) fn has_pending_upload(&self, timeline: TimelineId) -> bool {
+        use StoreRequest::{CompareSegment, PutSegment};
+        self.events.values().any(|event| match &**event {
+            Event::Store(PutSegment(id, ..) | CompareSegment(id, ..), _) => *id == timeline,
+            _ => false,
+        })
+    }
+
+    pub(crate) fn delete_garbage_segment(
+        &mut self,
+        node: NodeId,
+        timeline: TimelineId,
+        index: SegmentIndex,
+    ) {
+        let start_lsn = self.find_archive_start_lsn(timeline);
+        assert!(
+            start_lsn.is_none_or(|lsn| (index.0 + 1) * SEGMENT_BYTES <= lsn.0),
+            "retention: node {node} deletes segment {index} of {timeline}, which has not expired"
+        );
+        if self.store.segments.remove(&(timeline, index)).is_some() {
+            self.coverage.count_path("retention.deleted_segment");
+        }
+    }
+
+    /// Checks the effect of `change`, which has produced the current catalog from `previous`.
+    pub(crate) fn check_retention_change(&mut self, previous: &Catalog, change: &Change) {
+        for spec in self.catalog.clone().iter_timelines() {
+            let (timeline, lsn) = (spec.id, self.catalog.get_archive_start_lsn(&spec));
+            for hold in self.catalog.list_holds(timeline) {
+                assert!(
+                    lsn <= hold.lsn,
+                    "retention: {timeline} has expired below {lsn}, past {hold:?}"
+                );
+            }
+            if lsn == previous.get_archive_start_lsn(&spec) {
+                continue;
+            }
+            let Change::ExpireLog(expiry) = change else {
+                panic!("retention: {change:?} moves the start of {timeline} to {lsn}");
+            };
+            let checkpoint_lsn = self.store.manifests[&timeline].lsn;
+            assert!(
+                (previous.get_archive_start_lsn(&spec)..=checkpoint_lsn).contains(&lsn),
+                "retention: {timeline} expires below {lsn}, with the checkpoint at {checkpoint_lsn}"
+            );
+            let next_segment = (timeline, SegmentIndex(lsn.0 / SEGMENT_BYTES));
+            assert!(
+                self.store.segments.contains_key(&next_segment),
+                "retention: {timeline} expires below {lsn}, and keeps no stored segment"
+            );
+            if expiry.age_seconds.is_some() {
+                self.check_age(&spec, lsn);
+            }
+            self.coverage.count_path("retention.expired");
+        }
+    }
+
+    fn check_age(&mut self, spec: &TimelineSpec, lsn: Lsn) {
+        let last_segment = (spec.id, SegmentIndex(lsn.0 / SEGMENT_BYTES - 1));
+        let later_segments = last_segment..(spec.id, SegmentIndex(u64::MAX));
+        let times = self.segment_times.range(later_segments);
+        let age = times.map(|(_, &time)| self.now - time).max();
+        let max_age = find_max_age(&self.catalog, spec);
+        assert!(
+            max_age.is_some() && age >= max_age,
+            "retention: {} expires below {lsn} at the age {age:?}, with max_age {max_age:?}",
+            spec.id
+        );
+        self.coverage.count_path("retention.expired_by_age");
+    }
+
+    /// Checks a refusal of the byte at `lsn`, which names `start_lsn`.
+    pub(crate) fn check_expired_read(&mut self, timeline: TimelineId, lsn: Lsn, start_lsn: Lsn) {
+        let current_lsn = self.find_archive_start_lsn(timeline);
+        assert!(
+            lsn < start_lsn && current_lsn.is_none_or(|current_lsn| start_lsn <= current_lsn),
+            "retention: a read of {timeline} at {lsn} is refused below {start_lsn}, but the log starts at {current_lsn:?}"
+        );
+        self.coverage.count_path("retention.refused_read");
+    }
+
+    /// Checks that `node`, which has `catalog`, transfers no segment that has expired in it.
+    pub(crate) fn check_unexpired_transfer(
+        &self,
+        node: NodeId,
+        catalog: &Catalog,
+        action: &Action,
+    ) {
+        if let Action::Upload { plan, .. } | Action::CompareSegment { plan, .. } = action
+            && let Some(spec) = catalog.get_timeline(plan.timeline)
+        {
+            assert!(
+                plan.range.start >= catalog.get_archive_start_lsn(&spec),
+                "retention: node {node} transfers the expired {:?} of {}",
+                plan.range,
+                spec.id
+            );
+        }
+    }
+}
+
+impl Simulation {
+    /// Returns the first LSN of `timeline` that has not expired.
+    pub fn get_archive_start_lsn(&self, timeline: TimelineId) -> Lsn {
+        let lsn = self.world.find_archive_start_lsn(timeline);
+        lsn.expect("the timeline exists")
+    }
+
+    /// Runs a converged fleet until every policy is fulfilled and no garbage is stored.
+    ///
+    /// # Panics
+    /// If that takes too long.
+    pub fn check_retention(&mut self) {
+        self.run_until(CLEANUP_TIMEOUT, |simulation| {
+            simulation.find_garbage().is_none()
+        });
+        if let Some(problem) = self.find_garbage() {
+            panic!("retention: {problem}");
+        }
+    }
+
+    fn find_garbage(&self) -> Option<String> {
+        let (world, catalog) = (&self.world, &self.world.catalog);
+        for spec in catalog.iter_timelines() {
+            let last_lsn = round_to_segment(Lsn(self.get_stored_lsn(spec.id).0.saturating_sub(1)));
+            let holds = catalog.list_holds(spec.id).into_iter();
+            let lsn = holds
+                .map(|hold| round_to_segment(hold.lsn))
+                .fold(last_lsn, Lsn::min);
+            if find_max_age(catalog, &spec).is_some() && catalog.get_archive_start_lsn(&spec) < lsn
+            {
+                return Some(format!("timeline {} has not expired below {lsn}", spec.id));
+            }
+        }
+        let (timeline, index) = world.store.segments.keys().find(|(timeline, index)| {
+            let start_lsn = world.find_archive_start_lsn(*timeline);
+            start_lsn.is_none_or(|lsn| index.0 * SEGMENT_BYTES < lsn.0)
+        })?;
+        Some(format!("segment {index} of {timeline} is not deleted"))
+    }
+}
