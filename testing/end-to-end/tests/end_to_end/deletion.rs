@@ -43,6 +43,9 @@ impl Fixture {
             ..FaultRule::new(upload_fault)
         });
         let cluster = TestCluster::start(|settings| {
+            // The broker counts only the timelines that are awake.
+            let flag = "--hibernation-delay=1h".to_owned();
+            settings.log_node_arguments.push(flag);
             settings.store = Some(StoreSettings {
                 store_timeout: Some(Duration::from_secs(2)),
                 ..store.get_store_settings("cluster")

@@ -7,7 +7,7 @@ use walbroker_client_core::consumer::ChangeReason;
 use walbroker_core::progress::Progress;
 use walbroker_core::{LeaseEpoch, Lsn, NodeId, SegmentIndex, ShardId, StreamEpoch, Term};
 
-use crate::history::{AppendFailure, Micros, Read, ResourceSample, RunEvent};
+use crate::history::{AppendFailure, Micros, Read, ResourceSample, RetentionStep, RunEvent};
 use crate::load::Plan;
 use crate::scenario::{ProcessId, Role};
 use crate::store_service::RequestMethod;
@@ -110,6 +110,9 @@ pub(super) struct TimelineEvidence {
     /// When a log node learned that a segment is stored.
     pub(super) upload_completions: Vec<(SegmentIndex, Micros)>,
     pub(super) puts: Vec<SegmentPut>,
+    /// When the store deleted each segment.
+    pub(super) segment_deletions: Vec<(SegmentIndex, Micros)>,
+    pub(super) retention_steps: Vec<(Micros, RetentionStep)>,
     pub(super) alarms: Vec<(NodeId, String)>,
     pub(super) final_replicas: Vec<(NodeId, Option<Progress>)>,
     pub(super) final_segments: Vec<(SegmentIndex, Option<u32>)>,

@@ -162,6 +162,7 @@ fn build_segment_report(
 ) -> SegmentReport {
     SegmentReport {
         segments_uploaded: counts[Count::StoredSegments],
+        bytes_expired: counts[Count::ExpiredBytes],
         upload_lag_p99_ms: delays[Delay::UploadLag].get_quantile_ms(0.99),
         upload_lag_max_ms: delays[Delay::UploadLag].get_quantile_ms(1.0),
         put_amplification: compute_ratio(

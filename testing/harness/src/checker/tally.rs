@@ -24,6 +24,7 @@ pub(super) enum Count {
     StoredObjectBytes,
     PutBytes,
     TrimmedBytes,
+    ExpiredBytes,
     SourceChanges,
     SourceChangesOutsideFaults,
     SourceRebalances,

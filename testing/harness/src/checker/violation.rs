@@ -48,6 +48,10 @@ pub enum ViolationKind {
     LateDelivery,
     /// A deleted timeline still has a replica or a segment.
     DeletionIncomplete,
+    /// Log was deleted or refused while its consumer, a hold or the policy needed it.
+    EarlyExpiry,
+    /// Log that the policy has given up is still stored.
+    ExpiryIncomplete,
     DiskBudgetExceeded,
     Alarm,
     UnplannedExit,

@@ -56,6 +56,18 @@ pub enum Observation {
     },
     /// A page read that started with the acknowledgement of its `min_lsn`.
     Probe(Read),
+    Retention(RetentionStep),
+}
+
+/// What permits or forbids an expiry, and its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RetentionStep {
+    /// Recorded before the request to expire the log below this LSN.
+    ExpiryRequested(Lsn),
+    /// Recorded before the release of a hold whose creation at this LSN has succeeded.
+    HoldEnded(Lsn),
+    /// The first readable LSN after the run, unless it is zero.
+    FinalStart(Lsn),
 }
 
 /// Records that were offered and not acknowledged.
@@ -111,5 +123,10 @@ pub enum ReadResult {
         lsn: Lsn,
         byte_count: u64,
         requested_byte_count: u64,
+    },
+    /// A log read at `lsn` was refused, because the log starts at `start_lsn`.
+    Expired {
+        lsn: Lsn,
+        start_lsn: Lsn,
     },
 }

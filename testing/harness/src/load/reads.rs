@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
-use walbroker_client::{Client, LogReader, PageReader};
+use walbroker_client::{Client, ClientError, LogReader, PageReader, Refusal};
 use walbroker_core::{Lsn, TimelineId};
 
 use super::TimelineIndex;
@@ -34,6 +34,13 @@ impl Readers {
     pub(crate) async fn read_range(&self, timeline: TimelineId, range: Range<Lsn>) -> ReadResult {
         match self.log.read_range(timeline, range.clone()).await {
             Ok(data) => describe_range(range, &data),
+            Err(ClientError::Refused {
+                refusal: Refusal::BeforeStart { start_lsn },
+                ..
+            }) => ReadResult::Expired {
+                lsn: range.start,
+                start_lsn,
+            },
             Err(error) => ReadResult::Failed(error.to_string()),
         }
     }

@@ -115,6 +115,7 @@ pub struct StreamReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct SegmentReport {
     pub segments_uploaded: u64,
+    pub bytes_expired: u64,
     pub upload_lag_p99_ms: Option<f64>,
     pub upload_lag_max_ms: Option<f64>,
     pub put_amplification: Option<f64>,

@@ -164,6 +164,7 @@ impl Coordinator {
             tokio::try_join!(
                 faults,
                 self.run_churn(),
+                self.run_retention(),
                 self.run_creations(),
                 self.report_totals(self.settings.totals_interval).map(Ok)
             )?;

@@ -9,6 +9,7 @@ mod injector;
 mod links;
 mod probes;
 mod read_back;
+mod retention;
 mod retry;
 mod store;
 mod timelines;

@@ -23,7 +23,8 @@ use super::coordinator::Coordinator;
 use super::retry::retry_store_request;
 use crate::checker::is_converged;
 use crate::history::{
-    HistoryWriter, Micros, Observation, Read, ReadResult, StoreUsage, compute_checksum, get_time,
+    HistoryWriter, Micros, Observation, Read, ReadResult, RetentionStep, StoreUsage,
+    compute_checksum, get_time,
 };
 use crate::load::{
     Plan, Readers, TimelineIndex, TimelinePlan, describe_bytes, describe_range, mix_seed,
@@ -100,6 +101,9 @@ impl Coordinator {
         let tasks = try_join_all(waits).await?;
         self.report_progress("reading everything back");
         let segments = self.list_final_segments(store).await?;
+        if self.plan.scenario.retention.is_some() {
+            self.client.get_catalog_client().refresh_catalog().await?;
+        }
         let reads = tasks
             .into_iter()
             .enumerate()
@@ -126,7 +130,7 @@ impl Coordinator {
             .collect())
     }
 
-    /// Lists the segments once those of deleted timelines are gone, or at the deadline.
+    /// Lists the segments once those of deleted timelines and those that expire are gone, or at the deadline.
     async fn list_final_segments(
         &self,
         store: &RemoteStore,
@@ -137,7 +141,13 @@ impl Coordinator {
         };
         loop {
             let segments = self.list_segments(store).await?;
-            if !segments.iter().any(is_deleted) || self.get_deadline() < get_time() {
+            let has_expirable_segment = self.plan.scenario.retention.is_some()
+                && segments
+                    .array_windows()
+                    .any(|[left, right]| left.0 == right.0);
+            if !(has_expirable_segment || segments.iter().any(is_deleted))
+                || self.get_deadline() < get_time()
+            {
                 return Ok(segments);
             }
             sleep(RETRY_INTERVAL).await;
@@ -265,10 +275,13 @@ impl ReadBack {
         let end_lsn = find_end_lsn(&replicas);
         let hash = mix_seed(self.plan.scenario.seed, timeline.id.high) as usize;
         let page_count = self.plan.get_class(timeline).pages.max(1);
+        let catalog = self.catalog.get_catalog();
+        let spec = catalog.get_timeline(timeline.id);
+        let start_lsn = spec.map_or(Lsn(0), |spec| catalog.get_archive_start_lsn(&spec));
         let mut page_numbers = 0..page_count.min(MAX_PAGE_COUNT);
         if hash % self.plan.timelines.len() < THOROUGH_TIMELINE_COUNT {
             for (node, _) in &replicas {
-                self.read_replica(timeline, *node, Lsn(0), end_lsn).await;
+                self.read_replica(timeline, *node, start_lsn, end_lsn).await;
             }
         } else if let Some((node, _)) = replicas.get(hash % replicas.len().max(1)) {
             self.read_replica(
@@ -292,6 +305,10 @@ impl ReadBack {
             }
         }
         let (mut history, now) = (self.history.lock(), get_time());
+        if start_lsn > Lsn(0) {
+            let observation = Observation::Retention(RetentionStep::FinalStart(start_lsn));
+            history.record_observation(now, index, observation);
+        }
         for (node, progress) in replicas {
             history.record_observation(
                 now,

@@ -42,6 +42,7 @@ pub struct Scenario {
     pub changes: Vec<FleetChange>,
     pub faults: Vec<Fault>,
     pub random_faults: Option<RandomFaults>,
+    pub retention: Option<Retention>,
     /// Bounds on report keys. A value outside its bounds is a violation.
     pub expect: BTreeMap<String, Bounds>,
 }
@@ -64,9 +65,22 @@ impl Default for Scenario {
             changes: Vec::new(),
             faults: Vec::new(),
             random_faults: None,
+            retention: None,
             expect: BTreeMap::new(),
         }
     }
+}
+
+/// How log expires during a scenario.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retention {
+    /// The cluster's policy, in whole seconds.
+    #[serde(with = "humantime_serde")]
+    pub max_age: Duration,
+    /// The number of timelines that also get holds and requests to expire, at random LSNs.
+    #[serde(default)]
+    pub operated_timelines: u32,
 }
 
 /// The processes of a scenario. An absent setting keeps the node's default.

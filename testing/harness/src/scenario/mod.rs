@@ -13,7 +13,7 @@ mod writer_text;
 pub use change::{ChangeKind, FleetChange};
 pub use fault::{Direction, Fault, FaultKind, RandomFaults};
 pub use format::{
-    Arrival, Bounds, Fleet, LoadSettings, Period, RecordSize, Scenario, Session, Surge,
+    Arrival, Bounds, Fleet, LoadSettings, Period, RecordSize, Retention, Scenario, Session, Surge,
     TimelineClass,
 };
 pub use parse::{apply_overrides, read_scenario_file};

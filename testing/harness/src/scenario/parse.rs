@@ -10,7 +10,7 @@ use walbroker_core::SegmentSize;
 use walbroker_service::ambiguity::{check_duration, check_path, check_size};
 
 use super::schedule::draw_every_kind;
-use super::{Fault, FaultKind, RandomFaults, Scenario, TimelineClass};
+use super::{Fault, FaultKind, RandomFaults, Retention, Scenario, TimelineClass};
 use crate::load::{MAX_RECORD_BYTES, MIN_RECORD_BYTES};
 use crate::report::{ClassReport, Report, build_class_values};
 
@@ -122,6 +122,12 @@ impl Scenario {
         }
         if let Some(settings) = &scenario.random_faults {
             validate_random_faults(settings).context("invalid random_faults")?;
+        }
+        if let Some(Retention { max_age, .. }) = scenario.retention {
+            ensure!(
+                !max_age.is_zero() && max_age.subsec_nanos() == 0,
+                "retention.max_age is {max_age:?}: expected whole seconds, and at least one"
+            );
         }
         scenario.validate_references()?;
         Ok(scenario)

@@ -198,6 +198,13 @@ impl Loader<'_> {
             if record.key.starts_with(CHECKPOINTS_PREFIX) {
                 store.checkpoint_traffic_bytes += record.byte_count;
             }
+            if (record.method, record.outcome) == (RequestMethod::Delete, RequestOutcome::Succeeded)
+                && let Some((timeline, index)) = parse_segment_key(&record.key)
+            {
+                self.update_timeline(timeline, |timeline| {
+                    timeline.segment_deletions.push((index, time))
+                });
+            }
             if record.method != RequestMethod::Put {
                 return;
             }

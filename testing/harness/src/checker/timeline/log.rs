@@ -135,6 +135,15 @@ impl TimelineCheck<'_> {
                     self.add_violation(WrongBytes, format_args!("a read of {requested_byte_count} bytes at LSN {lsn} returned {byte_count} and no error"));
                     continue;
                 }
+                ReadResult::Expired { lsn, start_lsn } => {
+                    if start_lsn <= lsn {
+                        self.add_violation(
+                            Unreadable,
+                            format_args!("a read at LSN {lsn} was refused as below {start_lsn}"),
+                        );
+                    }
+                    continue;
+                }
                 ReadResult::Failed(ref error) | ReadResult::PageFailed(ref error) => {
                     self.check_failed_read(period, read, error);
                     continue;
@@ -226,13 +235,15 @@ impl TimelineCheck<'_> {
             .map(|&(index, _)| self.plan.segment_size.get_range(index));
         ranges.extend(segments.map(|range| (range.start, range.end)));
         ranges.sort_unstable();
-        let read_lsn = ranges.iter().fold(Lsn(0), |read_lsn, &(start, end)| {
-            if start <= read_lsn {
-                read_lsn.max(end)
-            } else {
-                read_lsn
-            }
-        });
+        let read_lsn = ranges
+            .iter()
+            .fold(self.get_final_start_lsn(), |read_lsn, &(start, end)| {
+                if start <= read_lsn {
+                    read_lsn.max(end)
+                } else {
+                    read_lsn
+                }
+            });
         if read_lsn < self.model.end_lsn {
             self.add_violation(
                 Unreadable,

@@ -1,6 +1,7 @@
 //! The rules that concern one timeline.
 
 mod commits;
+mod expiry;
 mod failures;
 mod leases;
 mod log;

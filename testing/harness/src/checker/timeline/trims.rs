@@ -12,6 +12,7 @@ use crate::scenario::{FaultKind, Role};
 impl TimelineCheck<'_> {
     pub(super) fn check_trims(&mut self, store_times: &[Option<Micros>]) {
         let eligible_times = self.compute_eligible_times(store_times);
+        self.check_expiry(store_times, &eligible_times);
         let segment_bytes = self.plan.segment_size.to_bytes();
         for node_trims in self
             .evidence

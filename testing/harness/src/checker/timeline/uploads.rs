@@ -65,6 +65,7 @@ impl TimelineCheck<'_> {
                     self.evidence
                         .deletion_time
                         .is_none_or(|deletion_time| time < deletion_time)
+                        && !self.was_deleted(index, time)
                 })
                 .count()
                 > 1
@@ -95,7 +96,8 @@ impl TimelineCheck<'_> {
             };
             self.add_violation(kind, format_args!("the stored segment {index} {defect}"));
         }
-        for index in (0..segment_count).map(SegmentIndex) {
+        let first_index = self.plan.segment_size.get_index(self.get_final_start_lsn());
+        for index in (first_index.0..segment_count).map(SegmentIndex) {
             if segments
                 .binary_search_by_key(&index, |segment| segment.0)
                 .is_err()
