@@ -59,8 +59,10 @@ Expiries have their own queue file. Release 0.5.0 would read an entry of the old
 The listing of the whole store stays for what all three members miss. It now reads pages, also finds expired segments, and becomes rarer as the fleet
 grows. A recovery asks for one at once, because a backup brings garbage back.
 
-MEASUREMENTS
-
 ## What the tests found
 
-FINDINGS
+| Found by | Finding | Rule |
+|---|---|---|
+| 4 of 650 seeds | A node whose cached catalog was older than its disk ignored that catalog, and uploaded segments that had expired in it | Any catalog's `archive_start_lsn` counts |
+| An end-to-end test | A subscription below the start got the expired bytes from a replica's memory, and no error | A subscription checks its start against the client's catalog |
+| Reading | A replica that had moved away could upload an expired segment, and was no member to sweep it | A node also sweeps each timeline to which it has a pending upload |

@@ -40,15 +40,18 @@ impl Garbage {
 }
 
 /// Returns what `batch`, the successor of `previous`, gives up of the timelines of `node`, each with
-/// the node's index among the members. `None` is the first member of every timeline in scope.
+/// the node's index among the members. `None` is the first member of every timeline in scope, and so
+/// is a former member that `has_uploaded` to it in ignorance of `batch`.
 pub fn list_new_garbage(
     node: Option<NodeId>,
     previous: &Catalog,
     batch: &Batch,
+    has_uploaded: impl Fn(TimelineId) -> bool,
 ) -> Vec<(Garbage, usize)> {
     let find_index = |spec: &TimelineSpec| {
         let mut members = spec.membership.iter_nodes();
-        members.position(|member| node.is_none_or(|node| member == node))
+        let index = members.position(|member| node.is_none_or(|node| member == node));
+        index.or(has_uploaded(spec.id).then_some(0))
     };
     let deletions = batch.removed_timelines.iter().copied();
     let expiries = batch.tables.archive_starts.iter();
@@ -148,6 +151,9 @@ impl SweepSchedule {
 
 #[cfg(test)]
 mod tests {
+    use walbroker_catalog::Change;
+    use walbroker_catalog::testing::build_catalog;
+
     use super::*;
 
     const GARBAGE: Garbage = Garbage::ExpiredLog(TimelineId { high: 0, low: 1 });
@@ -177,6 +183,28 @@ mod tests {
         assert_eq!(list_sweep_seconds(1, 0), [5, 960]);
         assert_eq!(list_sweep_seconds(2, 0), [10, 960]);
         assert_eq!(list_sweep_seconds(0, 70), [0, 30, 60, 90]);
+    }
+
+    #[test]
+    fn members_and_other_uploaders_sweep_a_deleted_timeline() {
+        let (catalog, timeline) = (build_catalog(4, 4, 1, 1), 1.into());
+        let members = catalog.get_timeline(timeline).unwrap().membership.members;
+        let other_node = (0..4).map(NodeId).find(|node| !members.contains(node));
+        let batch = catalog
+            .plan_batch([Change::DeleteTimeline(timeline)])
+            .unwrap();
+        for (node, has_uploaded, index) in [
+            (Some(members[2]), false, Some(2)),
+            (other_node, false, None),
+            (other_node, true, Some(0)),
+        ] {
+            let expected =
+                Vec::from_iter(index.map(|index| (Garbage::DeletedTimeline(timeline), index)));
+            assert_eq!(
+                list_new_garbage(node, &catalog, &batch, |_| has_uploaded),
+                expected
+            );
+        }
     }
 
     #[test]

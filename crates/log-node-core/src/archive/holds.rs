@@ -21,8 +21,8 @@ pub(crate) struct Holds {
     retaining_timelines: BTreeSet<TimelineId>,
     /// Until the node has a catalog as new as its disk, every timeline may have a hold.
     is_loaded: bool,
-    /// The last one, for each timeline's `archive_start_lsn`.
-    pub(super) catalog: Catalog,
+    /// For each timeline's `archive_start_lsn`, which holds even if the disk is newer.
+    pub(crate) catalog: Catalog,
 }
 
 impl Holds {
@@ -75,10 +75,10 @@ impl LogNode {
         let holds = &mut self.context.holds;
         let mut timelines = BTreeSet::new();
         if previous.is_none() {
-            timelines = std::mem::take(holds).retaining_timelines;
+            timelines = std::mem::take(&mut holds.retaining_timelines);
+            holds.held_lsns.clear();
             holds.is_loaded = true;
         }
-        holds.catalog = catalog.clone();
         let empty = Catalog::default();
         let changes = catalog.list_hold_changes(previous.unwrap_or(&empty));
         for &(timeline, held_lsn) in &changes {

@@ -61,6 +61,7 @@ impl LogNode {
             context.save_metadata();
         }
         context.apply_catalog_generations(catalog);
+        context.holds.catalog = catalog.clone();
         let previous = self.applied_catalog.take();
         // A cached catalog can be older than the disk.
         if catalog.get_version() >= self.context.catalog_version {

@@ -182,10 +182,11 @@ impl Storage {
         written: WrittenSegment,
         data: Bytes,
     ) -> anyhow::Result<()> {
-        // The reads can outlast the sweeps that follow a deletion.
-        self.catalog
-            .get_catalog()
-            .require_timeline(written.timeline)?;
+        // The reads can outlast the sweeps that follow a deletion or an expiry.
+        let catalog = self.catalog.get_catalog();
+        let first_segment = catalog.get_first_segment(&catalog.require_timeline(written.timeline)?);
+        anyhow::ensure!(written.segment >= first_segment, "the segment has expired");
+        drop(catalog);
         let put = self
             .remote
             .upload_segment(written.timeline, written.segment, data);

@@ -311,7 +311,8 @@ impl CatalogFollower {
     pub(super) fn record_batch(&self, previous: &Catalog, batch: &Batch, is_own: bool) {
         self.archiver.record_batch(batch, is_own);
         if self.sweeps.is_some() {
-            let garbage = list_new_garbage(self.log_node, previous, batch);
+            let has_uploaded = |timeline| self.store.get_pending_uploads().contains(timeline);
+            let garbage = list_new_garbage(self.log_node, previous, batch, has_uploaded);
             self.new_garbage.lock().extend(garbage);
         }
     }

@@ -73,7 +73,8 @@ impl RetentionDriver {
             Vec::from_iter(catalogs.filter(|next| versions.contains(&next.get_version())));
         for pair in catalogs.windows(2) {
             let batch = pair[1].compute_batch(pair[0]);
-            for (garbage, index) in list_new_garbage(Some(node), pair[0], &batch) {
+            let has_uploaded = |timeline| world.has_pending_upload(timeline);
+            for (garbage, index) in list_new_garbage(Some(node), pair[0], &batch, has_uploaded) {
                 self.sweeps.add_garbage(now, garbage, index);
             }
         }
