@@ -7,10 +7,7 @@ use walbroker_proto::Identity;
 /// Reports cause trimming, so only a node's own certificate may report as that node.
 pub(crate) fn authorize_reporter(identity: Identity, reporter: &Reporter) -> Result<(), Status> {
     let required_identity = Identity::from_node(reporter.role, reporter.node);
-    let node_identity = match identity {
-        Identity::Consumer(node, _) => Identity::PageServer(node),
-        identity => identity,
-    };
+    let node_identity = (identity.get_consumer_id()).map_or(identity, Identity::PageServer);
     if node_identity == required_identity || identity == Identity::Unrestricted {
         return Ok(());
     }

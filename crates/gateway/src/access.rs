@@ -26,7 +26,11 @@ impl Access {
         let action = match (identity, self) {
             (Identity::Unrestricted | Identity::Admin, _)
             | (Identity::Writer(_), Self::Read | Self::Write)
-            | (Identity::Consumer(..), Self::Read) => return Ok(()),
+            | (
+                Identity::Reader(_) | Identity::Consumer(..) | Identity::GlobalConsumer(_),
+                Self::Read,
+            )
+            | (Identity::Provisioner, Self::Create) => return Ok(()),
             (_, Self::Read) => "read",
             (_, Self::Write) => "write",
             (_, Self::Create) => "create",
@@ -59,7 +63,9 @@ impl Caller {
             identity if !identity.can_see_tenant(spec.tenant) => {
                 Err(build_unknown_timeline(spec.id))
             }
-            Identity::Consumer(node, _) if spec.consumer != ConsumerSpec::External(node) => {
+            Identity::Consumer(node, _) | Identity::GlobalConsumer(node)
+                if spec.consumer != ConsumerSpec::External(node) =>
+            {
                 Err(Failure::new(
                     Reason::PermissionDenied,
                     format_args!(

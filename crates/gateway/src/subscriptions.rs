@@ -4,7 +4,6 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use walbroker_client::{Subscription, SubscriptionItem};
 use walbroker_core::{Lsn, TimelineId};
-use walbroker_proto::Identity;
 use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::v1::{SubscribeRequest, SubscribeResponse};
 
@@ -102,7 +101,7 @@ impl SubscribeCall {
             }
         };
         // A consumer's right ends when the catalog names another.
-        if matches!(self.caller.identity, Identity::Consumer(..)) {
+        if self.caller.identity.get_consumer_id().is_some() {
             let lookup = self.service.client.find_timeline(self.timeline);
             self.caller
                 .authorize_timeline(&lookup.await.map_err(convert_error)?)?;

@@ -118,10 +118,10 @@ impl PageService {
         let identity = transport.get_identity(&request)?;
         let tenant = match identity {
             Identity::Unrestricted | Identity::Admin => None,
-            Identity::Writer(tenant) => Some(tenant),
+            Identity::Writer(tenant) | Identity::Reader(tenant) => Some(tenant),
             identity => {
                 return Err(Status::permission_denied(format!(
-                    "{identity} is neither a writer nor an administrator"
+                    "{identity} is no writer, reader or administrator"
                 )));
             }
         };

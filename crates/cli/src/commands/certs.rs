@@ -41,8 +41,14 @@ pub(crate) struct CreateArguments {
     /// Tenant ids; a writer's certificate reaches only its tenant's timelines
     #[arg(long, value_name = "TENANTS", value_delimiter = ',', value_parser = parse_id_range)]
     writers: Vec<RangeInclusive<u32>>,
-    /// External consumers, such as 5000:7; each sees only its tenant's progress
-    #[arg(long, value_name = "ID:TENANT", value_delimiter = ',', value_parser = parse_consumer)]
+    /// Tenant ids; a reader's certificate reads only its tenant's timelines, and changes nothing
+    #[arg(long, value_name = "TENANTS", value_delimiter = ',', value_parser = parse_id_range)]
+    readers: Vec<RangeInclusive<u32>>,
+    /// A certificate that only creates timelines, for any tenant
+    #[arg(long)]
+    provisioner: bool,
+    /// External consumers, such as 5000:7 for tenant 7, or 5000 for all tenants
+    #[arg(long, value_name = "ID[:TENANT]", value_delimiter = ',', value_parser = parse_consumer)]
     consumers: Vec<Identity>,
     /// Time until the new certificates expire
     #[arg(long, value_name = "DURATION", default_value = "5years", value_parser = humantime::parse_duration)]
@@ -79,6 +85,8 @@ fn create_certificates(mut arguments: CreateArguments) -> anyhow::Result<()> {
     identities.extend(iter_ids(arguments.page_servers).map(|id| Identity::PageServer(NodeId(id))));
     identities.extend(iter_ids(arguments.gateways).map(|id| Identity::Gateway(NodeId(id))));
     identities.extend(iter_ids(arguments.writers).map(|id| Identity::Writer(TenantId(id))));
+    identities.extend(iter_ids(arguments.readers).map(|id| Identity::Reader(TenantId(id))));
+    identities.extend(arguments.provisioner.then_some(Identity::Provisioner));
     identities.extend(arguments.consumers);
     let implicit_identities = BTreeSet::from([Identity::Admin, Identity::Broker]);
     let renewed_identities = if !arguments.renew {
@@ -141,7 +149,7 @@ fn check_consumer_ids(identities: &BTreeSet<Identity>) -> anyhow::Result<()> {
     for &identity in identities {
         match identity {
             Identity::LogNode(id) | Identity::PageServer(id) => _ = owners.insert(id, identity),
-            Identity::Consumer(id, _) => {
+            Identity::Consumer(id, _) | Identity::GlobalConsumer(id) => {
                 if let Some(owner) = owners.insert(id, identity) {
                     bail!("{identity} and {owner} have the same id; a consumer needs its own");
                 }
@@ -153,11 +161,13 @@ fn check_consumer_ids(identities: &BTreeSet<Identity>) -> anyhow::Result<()> {
 }
 
 fn parse_consumer(text: &str) -> anyhow::Result<Identity> {
-    let (node, tenant) = text.split_once(':').context("expected ID:TENANT")?;
-    Ok(Identity::Consumer(
-        NodeId(node.parse()?),
-        TenantId(tenant.parse()?),
-    ))
+    let parse_id = |text: &str| text.parse().context("expected ID or ID:TENANT");
+    Ok(match text.split_once(':') {
+        Some((node, tenant)) => {
+            Identity::Consumer(NodeId(parse_id(node)?), TenantId(parse_id(tenant)?))
+        }
+        None => Identity::GlobalConsumer(NodeId(parse_id(text)?)),
+    })
 }
 
 fn parse_id_range(text: &str) -> anyhow::Result<RangeInclusive<u32>> {

@@ -34,6 +34,13 @@ pub enum ConsumerError {
     Settings(#[from] ConsumerSettingsError),
     #[error(transparent)]
     BrokerAddress(#[from] TransportError),
+    #[error(
+        "consumer {node} needs the certificate of consumer-{node}, with or without a tenant, but has that of {identity}"
+    )]
+    WrongCertificate {
+        node: NodeId,
+        identity: walbroker_proto::Identity,
+    },
 }
 
 /// The output of one [`LogConsumer::next_batch`] call. At least one field is not empty.
@@ -107,6 +114,10 @@ impl LogConsumer {
         let applied_catalog = catalog.borrow().clone();
         let (node, rack) = (reporter.node, RackKey::new(&reporter.rack));
         let options = settings.to_session_options(node);
+        let identity = transport.get_own_identity();
+        // The nodes would refuse each session, which looks like a timeline without appends.
+        (identity.authorize_role(options.role))
+            .map_err(|_| ConsumerError::WrongCertificate { node, identity })?;
         let participant = Participant {
             cluster: applied_catalog.get_cluster_id(),
             reporter: Some(reporter),

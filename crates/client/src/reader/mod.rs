@@ -62,9 +62,9 @@ impl LogReader {
     /// without progress.
     pub fn start(transport: Transport, catalog: CatalogClient, timeout: Duration) -> Self {
         let role = match transport.get_own_identity() {
-            Identity::PageServer(node) | Identity::Consumer(node, _) => {
-                SessionRole::Consumer { node, tenant: None }
-            }
+            Identity::PageServer(node)
+            | Identity::Consumer(node, _)
+            | Identity::GlobalConsumer(node) => SessionRole::Consumer { node, tenant: None },
             _ => SessionRole::Client { tenant: None },
         };
         Self::start_with_role(transport, catalog, timeout, role)

@@ -18,7 +18,7 @@ pub const GATEWAY_DNS_NAME: &str = "gateway.walbroker.internal";
 /// Who is at the other end of a connection.
 ///
 /// The text forms are `admin`, `broker`, `log-node-ID`, `page-server-ID`, `gateway-ID`,
-/// `writer-TENANT` and `consumer-ID-tenant-TENANT`.
+/// `provisioner`, `writer-TENANT`, `reader-TENANT`, `consumer-ID` and `consumer-ID-tenant-TENANT`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Identity {
     /// The connection is plaintext, so nothing is authenticated. No certificate can name this.
@@ -33,12 +33,18 @@ pub enum Identity {
     Writer(TenantId),
     /// An external consumer that belongs to one tenant.
     Consumer(NodeId, TenantId),
+    /// An external consumer of any tenant's timelines, such as a host's own page server.
+    GlobalConsumer(NodeId),
+    /// Reads one tenant's log through gateways, and its pages.
+    Reader(TenantId),
+    /// Creates timelines through gateways.
+    Provisioner,
 }
 
 /// The text is not the name of an [`Identity`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "invalid identity {0:?}: expected admin, broker, log-node-ID, page-server-ID, gateway-ID, writer-TENANT or consumer-ID-tenant-TENANT"
+    "invalid identity {0:?}: expected admin, provisioner, broker, log-node-ID, page-server-ID, gateway-ID, writer-TENANT, reader-TENANT, consumer-ID or consumer-ID-tenant-TENANT"
 )]
 pub struct ParseIdentityError(String);
 
@@ -79,13 +85,23 @@ impl Identity {
     /// Returns the only tenant whose timelines this identity may see, or `None` if it may see all.
     pub fn get_tenant_restriction(self) -> Option<TenantId> {
         match self {
-            Self::Writer(tenant) | Self::Consumer(_, tenant) => Some(tenant),
+            Self::Writer(tenant) | Self::Reader(tenant) | Self::Consumer(_, tenant) => Some(tenant),
             Self::Unrestricted
+            | Self::Provisioner
+            | Self::GlobalConsumer(_)
             | Self::Admin
             | Self::Broker
             | Self::LogNode(_)
             | Self::PageServer(_)
             | Self::Gateway(_) => None,
+        }
+    }
+
+    /// Returns the id of an external consumer.
+    pub fn get_consumer_id(self) -> Option<NodeId> {
+        match self {
+            Self::Consumer(node, _) | Self::GlobalConsumer(node) => Some(node),
+            _ => None,
         }
     }
 
@@ -111,12 +127,18 @@ impl Identity {
                 let tenant = Some(tenant);
                 Ok(SessionRole::Consumer { node, tenant })
             }
-            (Self::PageServer(own), SessionRole::Consumer { node, .. })
+            (
+                Self::PageServer(own) | Self::GlobalConsumer(own),
+                SessionRole::Consumer { node, .. },
+            )
             | (Self::LogNode(own), SessionRole::Peer { node, .. })
                 if node == own =>
             {
                 Ok(role)
             }
+            (Self::Reader(_) | Self::Provisioner, _) => Err(Status::permission_denied(format!(
+                "the certificate of {self} reaches timelines only through a gateway"
+            ))),
             _ => Err(Status::permission_denied(format!(
                 "the certificate of {self} does not permit the session role {role:?}"
             ))),
@@ -135,6 +157,9 @@ impl fmt::Display for Identity {
             Self::Gateway(node) => write!(formatter, "gateway-{node}"),
             Self::Writer(tenant) => write!(formatter, "writer-{tenant}"),
             Self::Consumer(node, tenant) => write!(formatter, "consumer-{node}-tenant-{tenant}"),
+            Self::GlobalConsumer(node) => write!(formatter, "consumer-{node}"),
+            Self::Reader(tenant) => write!(formatter, "reader-{tenant}"),
+            Self::Provisioner => formatter.write_str("provisioner"),
         }
     }
 }
@@ -152,6 +177,9 @@ impl FromStr for Identity {
             (_, Some(("log-node", id))) => Ok(Self::LogNode(NodeId(id))),
             (_, Some(("page-server", id))) => Ok(Self::PageServer(NodeId(id))),
             (_, Some(("gateway", id))) => Ok(Self::Gateway(NodeId(id))),
+            ("provisioner", _) => Ok(Self::Provisioner),
+            (_, Some(("reader", id))) => Ok(Self::Reader(TenantId(id))),
+            (_, Some(("consumer", id))) => Ok(Self::GlobalConsumer(NodeId(id))),
             (_, Some(("writer", id))) => Ok(Self::Writer(TenantId(id))),
             _ => parse_consumer(text).ok_or_else(|| ParseIdentityError(text.to_owned())),
         }

@@ -154,12 +154,17 @@ pub struct Transport {
 impl From<Identity> for MemoryOwner {
     fn from(identity: Identity) -> Self {
         match identity {
-            Identity::Unrestricted | Identity::Admin | Identity::Broker | Identity::Gateway(_) => {
-                Self::Operator
-            }
+            Identity::Unrestricted
+            | Identity::Admin
+            | Identity::Provisioner
+            | Identity::GlobalConsumer(_)
+            | Identity::Broker
+            | Identity::Gateway(_) => Self::Operator,
             Identity::LogNode(_) => Self::LogNodes,
             Identity::PageServer(_) => Self::PageServers,
-            Identity::Writer(tenant) | Identity::Consumer(_, tenant) => Self::Tenant(tenant),
+            Identity::Writer(tenant) | Identity::Reader(tenant) | Identity::Consumer(_, tenant) => {
+                Self::Tenant(tenant)
+            }
         }
     }
 }

@@ -94,12 +94,14 @@ impl CatalogService {
     /// Admits administrators and nodes, which have write access to the store anyway.
     fn require_operator<T>(&self, request: &Request<T>) -> Result<Identity, Status> {
         match self.transport.get_identity(request)? {
-            identity @ (Identity::Writer(_) | Identity::Consumer(..) | Identity::Broker) => {
-                Err(Status::permission_denied(format!(
-                    "permission denied: only admin changes the catalog, but the certificate names {identity}"
-                )))
-            }
-            identity => Ok(identity),
+            identity @ (Identity::Unrestricted
+            | Identity::Admin
+            | Identity::LogNode(_)
+            | Identity::PageServer(_)
+            | Identity::Gateway(_)) => Ok(identity),
+            identity => Err(Status::permission_denied(format!(
+                "permission denied: only admin changes the catalog, but the certificate names {identity}"
+            ))),
         }
     }
 

@@ -52,13 +52,12 @@ impl CatalogService {
         requests: Streaming<WatchCatalogRequest>,
     ) -> Result<ResponseStream<CatalogUpdate>, Status> {
         let tenant = match identity {
-            Identity::Writer(tenant) | Identity::Consumer(_, tenant) => Some(tenant),
             Identity::Broker => {
                 return Err(Status::permission_denied(
                     "a broker does not read the catalog",
                 ));
             }
-            _ => None,
+            _ => identity.get_tenant_restriction(),
         };
         let limit = tenant.map_or(MAX_WATCH_COUNT, |_| MAX_TENANT_WATCH_COUNT);
         let create_permits = || TenantPermits {

@@ -368,7 +368,7 @@ impl NodeHealth for HealthMonitor {
     ) -> Result<Response<HealthDocument>, Status> {
         let identity = self.transport.get_identity(&request)?;
         let timeline = request.get_ref().timeline.parse().ok();
-        let report = if let Identity::Writer(tenant) | Identity::Consumer(_, tenant) = identity {
+        let report = if let Some(tenant) = identity.get_tenant_restriction() {
             self.build_tenant_report(tenant, timeline)
         } else {
             (self

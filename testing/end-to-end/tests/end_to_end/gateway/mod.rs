@@ -9,6 +9,7 @@ mod language_clients;
 mod limits;
 mod retention;
 mod revocation;
+mod roles;
 mod subscriptions;
 mod timelines;
 

@@ -1,0 +1,158 @@
+//! What the certificates of readers, provisioners and consumers of all tenants permit.
+
+use tonic::Code;
+use walbroker_catalog::{Change, ConsumerSpec, TimelineRequest};
+use walbroker_client::{Client, ClientSettings};
+use walbroker_core::{Lsn, Term};
+
+use super::*;
+
+const READER: Identity = Identity::Reader(TenantId(TENANT));
+
+async fn connect_client(cluster: &TestCluster, identity: Identity) -> Client {
+    let settings = ClientSettings {
+        nodes: cluster.get_log_node_addresses(),
+        transport: cluster.create_transport_settings(identity).unwrap(),
+        timeout: TIMEOUT,
+        ..ClientSettings::new(Default::default())
+    };
+    Client::connect(&settings).await.unwrap()
+}
+
+async fn expect_no_catalog_change(client: &Client, timeline: TimelineId) {
+    let changes = vec![Change::DeleteTimeline(timeline)];
+    let result = client
+        .get_catalog_client()
+        .commit_unconditionally(changes)
+        .await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("only admin changes the catalog"), "{error}");
+}
+
+#[tokio::test]
+async fn provisioner_only_creates_and_reader_only_reads_its_tenant() {
+    let cluster = TestCluster::start(|settings| {
+        (
+            settings.use_tls,
+            settings.page_server_count,
+            settings.gateway_count,
+        ) = (true, 0, 1);
+        settings.log_node_arguments = vec!["--trusted-tenants=all".to_owned()];
+    })
+    .await;
+    let mut provisioner = connect_stub(&cluster, 1, Identity::Provisioner);
+    let creation = provisioner.create_timeline(build_creation()).await;
+    let timeline = creation.unwrap().into_inner().timeline;
+    let mut writer = connect_stub(&cluster, 1, WRITER);
+    let term = open_timeline(&mut writer, &timeline).await;
+    writer
+        .append(build_append(&timeline, term, 0, "abc"))
+        .await
+        .unwrap();
+
+    let mut reader = connect_stub(&cluster, 1, READER);
+    assert_eq!(read_log(&mut reader, &timeline).await, b"abc");
+    let read = ReadRequest {
+        timeline: timeline.clone(),
+        ..ReadRequest::default()
+    };
+    let mut other_reader = connect_stub(&cluster, 1, Identity::Reader(TenantId(8)));
+    assert_eq!(
+        other_reader.read(read.clone()).await.unwrap_err().code(),
+        Code::NotFound
+    );
+    let mut refusals = vec![
+        provisioner.read(read).await.unwrap_err(),
+        reader.create_timeline(build_creation()).await.unwrap_err(),
+    ];
+    for stub in [&mut reader, &mut provisioner] {
+        refusals.push(
+            stub.open_timeline(build_opening(&timeline, None))
+                .await
+                .unwrap_err(),
+        );
+        refusals.push(
+            stub.append(build_append(&timeline, term, 3, "x"))
+                .await
+                .unwrap_err(),
+        );
+    }
+    assert!(
+        refusals
+            .iter()
+            .all(|status| status.code() == Code::PermissionDenied),
+        "{refusals:?}"
+    );
+
+    let id = timeline.parse().unwrap();
+    for identity in [READER, Identity::Provisioner] {
+        let client = connect_client(&cluster, identity).await;
+        expect_no_catalog_change(&client, id).await;
+        let error = client.open_writer(id).await.err().unwrap().to_string();
+        assert!(error.contains("only through a gateway"), "{error}");
+    }
+    let other_client = connect_client(&cluster, Identity::Reader(TenantId(8))).await;
+    assert!(other_client.find_timeline(id).await.is_err());
+    writer
+        .append(build_append(&timeline, term, 3, "d"))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn consumer_of_all_tenants_streams_its_own_timelines_and_changes_nothing() {
+    let (cluster, node) = (start_cluster().await, NodeId(5000));
+    let admin = cluster.connect_client().await;
+    let requests =
+        [(1, node), (2, node), (3, NodeId(5001))].map(|(tenant, consumer)| TimelineRequest {
+            tenant: TenantId(tenant),
+            consumer: Some(ConsumerSpec::External(consumer)),
+            ..TimelineRequest::new(u128::from(tenant).into())
+        });
+    let specs = admin
+        .get_catalog_client()
+        .create_timelines(&requests)
+        .await
+        .unwrap();
+    let mut writer = connect_stub(&cluster, 1, Identity::Admin);
+    for timeline in specs.iter().map(|spec| spec.id.to_string()) {
+        let term = open_timeline(&mut writer, &timeline).await;
+        writer
+            .append(build_append(&timeline, term, 0, "abc"))
+            .await
+            .unwrap();
+    }
+
+    let client = connect_client(&cluster, Identity::GlobalConsumer(node)).await;
+    let brokers = cluster.get_broker_addresses();
+    let error = client
+        .create_consumer(&brokers, NodeId(5001), 1)
+        .err()
+        .unwrap();
+    assert!(
+        error.to_string().contains("has that of consumer-5000"),
+        "{error}"
+    );
+    let mut consumer = client.create_consumer(&brokers, node, 1).unwrap();
+    for spec in &specs[..2] {
+        consumer.add_timeline(spec, 1, Lsn(0), Term::default());
+    }
+    let mut timelines = std::collections::BTreeSet::new();
+    while timelines.len() < 2 {
+        let batch = tokio::time::timeout(TIMEOUT, consumer.next_batch())
+            .await
+            .unwrap();
+        let chunks = batch.chunks.iter().filter(|chunk| chunk.data == "abc");
+        timelines.extend(chunks.map(|chunk| chunk.timeline));
+    }
+    let read = ReadRequest {
+        timeline: specs[2].id.to_string(),
+        ..ReadRequest::default()
+    };
+    let mut stub = connect_stub(&cluster, 1, Identity::GlobalConsumer(node));
+    assert_eq!(
+        stub.read(read).await.unwrap_err().code(),
+        Code::PermissionDenied
+    );
+    expect_no_catalog_change(&client, specs[0].id).await;
+}
