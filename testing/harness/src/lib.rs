@@ -6,6 +6,7 @@ pub mod faults;
 pub mod history;
 pub mod load;
 pub mod log_bench;
+pub mod page_bench;
 pub mod polling;
 pub mod postgres;
 pub mod report;

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use walbroker_harness::broker_bench::{BrokerBenchSettings, run_broker_bench};
 use walbroker_harness::log_bench::{LogBenchSettings, run_log_bench};
+use walbroker_harness::page_bench::{PageBenchSettings, run_page_bench};
 use walbroker_harness::session_bench::{SessionBenchSettings, run_session_bench};
 
 use crate::output::write_output;
@@ -23,6 +24,8 @@ pub(crate) enum Command {
     },
     /// Compare a log node's throughput with its disk's, and verify every byte
     Log(LogBenchSettings),
+    /// Load page server processes with synthetic log nodes, and verify their pages
+    Pages(PageBenchSettings),
     /// Open a burst of sessions with the first log node of a cluster
     Sessions(Box<SessionBenchSettings>),
 }
@@ -31,6 +34,7 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Broker { settings, report } => measure_broker(&settings, report).await,
         Command::Log(settings) => print_report(&run_log_bench(&settings).await?),
+        Command::Pages(settings) => print_report(&run_page_bench(&settings).await?),
         Command::Sessions(settings) => print_report(&run_session_bench(&settings).await?),
     }
 }
