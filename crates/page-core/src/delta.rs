@@ -35,7 +35,15 @@ impl PageDelta {
 
     /// Adds encoded `deltas`, oldest first.
     pub(super) fn append_deltas<'a>(&mut self, deltas: impl Iterator<Item = &'a [u8]> + Clone) {
-        self.reserve_bytes(deltas.clone().map(<[u8]>::len).sum());
+        let byte_count = deltas.clone().map(<[u8]>::len).sum();
+        if byte_count > MERGE_THRESHOLD_BYTES {
+            let mut merger = DeltaMerger::default();
+            merger.add_delta(&self.encoded);
+            deltas.for_each(|delta| merger.add_delta(delta));
+            self.encoded.clear();
+            return merger.finish_delta(false, &mut self.encoded);
+        }
+        self.reserve_bytes(byte_count);
         deltas.for_each(|delta| self.encoded.extend_from_slice(delta));
     }
 
@@ -51,9 +59,13 @@ impl PageDelta {
             merger.finish_delta(false, &mut self.encoded);
         }
         // Spare capacity counts against `memory_limit`, so it does not double.
-        let capacity = match self.encoded.len() {
+        let length = self.encoded.len();
+        let grown_bytes = (length + length / 2).min(MERGE_THRESHOLD_BYTES);
+        let capacity = match length {
             0 => byte_count,
-            length => (length + byte_count).next_multiple_of(GROWTH_BYTES),
+            _ => grown_bytes
+                .max(length + byte_count)
+                .next_multiple_of(GROWTH_BYTES),
         };
         self.encoded.reserve_exact(capacity - self.encoded.len());
     }

@@ -9,11 +9,9 @@ use std::collections::BTreeMap;
 use walbroker_core::Lsn;
 use walbroker_core::prefetch::{prefetch_address, prefetch_object};
 
+use super::pool::BufferPool;
 use crate::delta::write_patch;
 use crate::{PAGE_SIZE, PageDelta};
-
-const BUFFER_BYTES: usize = 1 << 10;
-const MAX_UNSORTED_BYTES: usize = 64 << 10;
 
 /// An estimate of a page's share of a map node and of the allocator's header.
 const PAGE_OVERHEAD_BYTES: usize = 80;
@@ -21,41 +19,26 @@ const PAGE_OVERHEAD_BYTES: usize = 80;
 /// A buffered patch follows its page number, and has a header of 4 bytes.
 const ENTRY_HEADER_BYTES: usize = 8;
 
-/// Empty buffers. Freeing thousands at each checkpoint would fragment the event loop's heap, which
-/// slows all of its allocations: see `journal/page-server-cost.md`.
-#[derive(Debug, Default)]
-pub(crate) struct BufferPool {
-    buffers: Vec<Vec<u8>>,
-    max_count: usize,
+/// Patches in log order.
+#[derive(Clone, Debug, Default)]
+struct Buffer {
+    entries: Vec<u8>,
+    lsn: Lsn,
+    /// One bit for the low byte of each page number, so that a read skips most buffers.
+    page_bits: [u64; 4],
 }
 
-impl BufferPool {
-    pub(crate) fn new(max_bytes: usize) -> Self {
-        Self {
-            buffers: Vec::new(),
-            max_count: max_bytes / BUFFER_BYTES,
-        }
-    }
-
-    fn take_buffer(&mut self, min_bytes: usize) -> Vec<u8> {
-        let pooled = self.buffers.pop_if(|_| min_bytes <= BUFFER_BYTES);
-        pooled.unwrap_or_else(|| Vec::with_capacity(min_bytes.max(BUFFER_BYTES)))
-    }
-
-    fn return_buffer(&mut self, mut buffer: Vec<u8>) {
-        if buffer.capacity() == BUFFER_BYTES && self.buffers.len() < self.max_count {
-            buffer.clear();
-            self.buffers.push(buffer);
-        }
-    }
+/// Returns the index and the mask of a page in [`Buffer::page_bits`].
+fn locate_page_bit(page_number: u32) -> (usize, u64) {
+    (page_number as usize / 64 % 4, 1 << (page_number % 64))
 }
 
 /// Each delta and buffer has an LSN at or above the end of its last record. Fields are oldest first.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Layer {
     pages: BTreeMap<u32, (PageDelta, Lsn)>,
-    full_buffers: Vec<(Vec<u8>, Lsn)>,
-    last_buffer: (Vec<u8>, Lsn),
+    full_buffers: Vec<Buffer>,
+    last_buffer: Buffer,
     page_bytes: usize,
     buffer_bytes: usize,
 }
@@ -69,42 +52,46 @@ impl Layer {
         data: &[u8],
         end_lsn: Lsn,
     ) {
-        if data.len() > PAGE_SIZE / 2 {
-            self.sort_buffers(pool);
-            return self.update_page(page_number, end_lsn, |delta| delta.push_patch(offset, data));
-        }
-        let (buffer, entry_bytes) = (&self.last_buffer.0, ENTRY_HEADER_BYTES + data.len());
-        if buffer.len() + entry_bytes > buffer.capacity() {
-            if self.buffer_bytes >= MAX_UNSORTED_BYTES {
+        let entry_bytes = ENTRY_HEADER_BYTES + data.len();
+        let entries = &self.last_buffer.entries;
+        if entries.len() + entry_bytes > entries.capacity() {
+            if self.buffer_bytes >= pool.get_max_unsorted_bytes() {
                 self.sort_buffers(pool);
             }
+            // A bulk load of whole pages is copied only once.
+            if data.len() > PAGE_SIZE / 2 && self.buffer_bytes == 0 {
+                return self
+                    .update_page(page_number, end_lsn, |delta| delta.push_patch(offset, data));
+            }
             self.close_buffer();
-            self.last_buffer.0 = pool.take_buffer(entry_bytes);
-            self.buffer_bytes += self.last_buffer.0.capacity();
+            self.last_buffer.entries = pool.take_buffer(entry_bytes, self.buffer_bytes);
+            self.buffer_bytes += self.last_buffer.entries.capacity();
         }
-        let (buffer, lsn) = &mut self.last_buffer;
-        buffer.extend_from_slice(&page_number.to_le_bytes());
-        write_patch(buffer, offset.into(), data);
-        *lsn = end_lsn;
+        let (buffer, (index, mask)) = (&mut self.last_buffer, locate_page_bit(page_number));
+        buffer.entries.extend_from_slice(&page_number.to_le_bytes());
+        write_patch(&mut buffer.entries, offset.into(), data);
+        buffer.lsn = end_lsn;
+        buffer.page_bits[index] |= mask;
     }
 
-    /// Iterates over page numbers and encoded deltas. Those of one page are oldest first.
-    pub(super) fn iter_deltas(&self) -> impl Iterator<Item = (u32, &[u8])> {
-        let sorted = self
-            .pages
-            .iter()
-            .map(|(&number, (delta, _))| (number, delta.as_bytes()));
-        sorted.chain(self.iter_buffered_patches())
+    /// Appends page numbers and encoded deltas to `output`. Those of one page are oldest first.
+    pub(super) fn list_deltas<'a>(&'a self, output: &mut Vec<(u32, &'a [u8])>) {
+        let sorted = self.pages.iter();
+        output.extend(sorted.map(|(&number, (delta, _))| (number, delta.as_bytes())));
+        for buffer in self.iter_buffers() {
+            output.extend(iter_patches(&buffer.entries));
+        }
     }
 
     pub(super) fn copy_delta(&self, page_number: u32, output: &mut Vec<u8>) {
         if let Some((delta, _)) = self.pages.get(&page_number) {
             output.extend_from_slice(delta.as_bytes());
         }
-        let patches = self
-            .iter_buffered_patches()
-            .filter(|(number, _)| *number == page_number);
-        patches.for_each(|(_, patch)| output.extend_from_slice(patch));
+        let (index, mask) = locate_page_bit(page_number);
+        let buffers = (self.iter_buffers()).filter(|buffer| buffer.page_bits[index] & mask != 0);
+        let patches = buffers.flat_map(|buffer| iter_patches(&buffer.entries));
+        (patches.filter(|(number, _)| *number == page_number))
+            .for_each(|(_, patch)| output.extend_from_slice(patch));
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
@@ -112,7 +99,16 @@ impl Layer {
     }
 
     pub(super) fn prefetch_buffer(&self) {
-        prefetch_address(self.last_buffer.0.as_ptr_range().end);
+        // A typical patch fills three cache lines.
+        for offset in [0, 64, 128] {
+            prefetch_address(
+                self.last_buffer
+                    .entries
+                    .as_ptr_range()
+                    .end
+                    .wrapping_add(offset),
+            );
+        }
     }
 
     /// Frees the sorted pages that end at or below `lsn`.
@@ -124,31 +120,22 @@ impl Layer {
 
     /// Returns to `pool` the buffers that end at or below `lsn`.
     pub(super) fn discard_buffers(&mut self, pool: &mut BufferPool, lsn: Lsn) {
-        for (buffer, _) in self
-            .full_buffers
-            .extract_if(.., |(_, end_lsn)| *end_lsn <= lsn)
-        {
-            pool.return_buffer(buffer);
+        for buffer in self.full_buffers.extract_if(.., |buffer| buffer.lsn <= lsn) {
+            pool.return_buffer(buffer.entries);
         }
-        if self.last_buffer.1 <= lsn {
-            pool.return_buffer(std::mem::take(&mut self.last_buffer.0));
+        if self.last_buffer.lsn <= lsn {
+            pool.return_buffer(std::mem::take(&mut self.last_buffer).entries);
         }
-        self.buffer_bytes = self.iter_buffers().map(Vec::capacity).sum();
+        let buffers = self.iter_buffers();
+        self.buffer_bytes = buffers.map(|buffer| buffer.entries.capacity()).sum();
     }
 
-    fn iter_buffers(&self) -> impl Iterator<Item = &Vec<u8>> {
-        self.full_buffers
-            .iter()
-            .chain([&self.last_buffer])
-            .map(|(buffer, _)| buffer)
-    }
-
-    fn iter_buffered_patches(&self) -> impl Iterator<Item = (u32, &[u8])> {
-        self.iter_buffers().flat_map(|buffer| iter_patches(buffer))
+    fn iter_buffers(&self) -> impl Iterator<Item = &Buffer> {
+        self.full_buffers.iter().chain([&self.last_buffer])
     }
 
     fn close_buffer(&mut self) {
-        if !self.last_buffer.0.is_empty() {
+        if !self.last_buffer.entries.is_empty() {
             self.full_buffers
                 .push(std::mem::take(&mut self.last_buffer));
         }
@@ -158,8 +145,8 @@ impl Layer {
         self.close_buffer();
         let buffers = std::mem::take(&mut self.full_buffers);
         let mut patches = Vec::new();
-        for (buffer, lsn) in &buffers {
-            patches.extend(iter_patches(buffer).map(|(number, patch)| (number, patch, *lsn)));
+        for Buffer { entries, lsn, .. } in &buffers {
+            patches.extend(iter_patches(entries).map(|(number, patch)| (number, patch, *lsn)));
         }
         patches.sort_by_key(|(page_number, ..)| *page_number);
         for page_patches in patches.chunk_by(|left, right| left.0 == right.0) {

@@ -4,13 +4,14 @@
 //! a checkpoint, add it to the cache and free it, without a copy on the event loop.
 
 mod layer;
+mod pool;
 
 use std::sync::Arc;
 
 use walbroker_core::Lsn;
 
-pub(super) use self::layer::BufferPool;
 use self::layer::Layer;
+pub(super) use self::pool::BufferPool;
 
 /// The changes to the pages of one timeline.
 #[derive(Clone, Debug, Default)]
@@ -48,7 +49,9 @@ impl PageChanges {
 
     /// Returns each changed page with its encoded deltas, oldest first, in the order of page numbers.
     pub fn list_deltas(&self) -> Vec<(u32, &[u8])> {
-        let mut deltas = Vec::from_iter(self.iter_layers().flat_map(Layer::iter_deltas));
+        let mut deltas = Vec::new();
+        self.iter_layers()
+            .for_each(|layer| layer.list_deltas(&mut deltas));
         deltas.sort_by_key(|(page_number, _)| *page_number);
         deltas
     }
@@ -135,10 +138,12 @@ mod tests {
 
         #[test]
         fn retained_changes_complete_any_discarded_prefix(
-            steps in vec((0..3u32, 0..PAGE_SIZE, 0..9u32, 0..400u32), 1..600),
+            steps in vec(((0..3u32).prop_map(|index| index * 128), 0..PAGE_SIZE, 0..9u32, 0..400u32), 1..600),
             min_shift in 0..3u32,
+            unsorted_bytes in 0..200_000usize,
         ) {
             let (mut changes, mut pool) = (PageChanges::default(), BufferPool::new(1 << 20));
+            pool.unsorted_bytes = unsorted_bytes;
             let (mut patches, mut discarded_count, mut shared) = (Vec::new(), 0, Vec::new());
             for (page_number, offset, shift, action) in steps {
                 let data = vec![patches.len() as u8; PAGE_SIZE >> shift.max(min_shift)];
@@ -161,7 +166,7 @@ mod tests {
                 }
                 page
             };
-            for page_number in 0..3 {
+            for page_number in [0, 128, 256] {
                 let (mut page, mut delta) = (build_page(page_number, discarded_count), Vec::new());
                 changes.copy_delta(page_number, &mut delta);
                 apply_delta(&delta, &mut page);

@@ -30,6 +30,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pool keeps up to this fraction of the memory limit, which covers several checkpoints.
 const POOL_DIVISOR: usize = 24;
 
+/// Each timeline may keep this fraction of the memory limit unsorted, while a quarter of it is in use at most.
+const UNSORTED_DIVISOR: usize = 256;
+
 /// The limits of a [`Replay`].
 #[derive(Clone, Copy, Debug)]
 pub struct ReplaySettings {
@@ -251,6 +254,13 @@ impl Replay {
             "gap in timeline {}",
             chunk.timeline
         );
+        let MemoryUsage {
+            limit_bytes,
+            total_bytes,
+            ..
+        } = self.memory;
+        self.pool.unsorted_bytes =
+            usize::from(total_bytes <= limit_bytes / 4) * (limit_bytes / UNSORTED_DIVISOR);
         let mut record_count = 0;
         let end_lsn = chunk.lsn + chunk.data.len() as u64;
         let previous_bytes = timeline.pages.get_memory_bytes();

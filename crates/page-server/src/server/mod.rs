@@ -179,20 +179,25 @@ impl Server {
 
     fn handle_batch(&mut self, mut batch: ConsumerBatch) {
         self.shards.get_replay().prefetch_timelines(&batch.chunks);
+        // An atomic addition would wait for the cache misses of each chunk's writes.
+        let (mut byte_count, mut record_count, mut skipped_bytes) = (0, 0, 0);
         batch.chunks.retain(|chunk| {
             let outcome = self.shards.apply_chunk(chunk);
             if outcome.is_deferred {
                 return false;
             }
-            let metrics = &self.shared.metrics;
-            metrics.applied_bytes.inc_by(chunk.data.len() as u64);
-            metrics.applied_records.inc_by(outcome.record_count as u64);
-            metrics.skipped_bytes.inc_by(outcome.skipped_bytes as u64);
+            byte_count += chunk.data.len();
+            record_count += outcome.record_count;
+            skipped_bytes += outcome.skipped_bytes;
             if !self.waiting_reads.is_empty() {
                 self.resume_reads(chunk.timeline, chunk.lsn + chunk.data.len() as u64);
             }
             true
         });
+        let metrics = &self.shared.metrics;
+        metrics.applied_bytes.inc_by(byte_count as u64);
+        metrics.applied_records.inc_by(record_count as u64);
+        metrics.skipped_bytes.inc_by(skipped_bytes as u64);
         self.applied_log.record_chunks(&batch.chunks);
         for &activity in &batch.activities {
             self.shards.handle_activity(activity);
