@@ -47,7 +47,7 @@ pub use process::{ChildProcess, ResourceUsage, bind_to_supervisor};
 pub use profile::require_replaced_store;
 use runtime_root::RuntimeRoot;
 pub use rustix::process::Signal;
-pub use settings::{ClusterSettings, compute_shared_cache_bytes};
+pub use settings::{ClusterSettings, compute_shared_memory_sizes};
 
 /// The id of the first page server. Lower ids belong to log nodes.
 pub const FIRST_PAGE_SERVER_ID: u32 = 1001;

@@ -83,9 +83,13 @@ impl ClusterSettings {
     }
 }
 
-/// Returns the `cache_size` of each of `page_server_count` servers on this machine. Their default
-/// would give each a quarter of its memory.
-pub fn compute_shared_cache_bytes(page_server_count: u32) -> u64 {
+/// Returns the name and the bytes of the memory settings of each of `page_server_count` servers on this
+/// machine. Their defaults would give each as much as the machine has for one.
+pub fn compute_shared_memory_sizes(page_server_count: u32) -> [(&'static str, u64); 2] {
     let memory_bytes = walbroker_service::find_memory_limit().map_or(0, |(limit, _)| limit.0);
-    (memory_bytes / 4 / u64::from(page_server_count.max(1))).max(128 << 20)
+    let share_bytes = memory_bytes / u64::from(page_server_count.max(1));
+    [
+        ("cache_size", (share_bytes / 4).max(128 << 20)),
+        ("memory_limit", (share_bytes / 8).max(512 << 20)),
+    ]
 }

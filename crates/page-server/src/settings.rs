@@ -12,6 +12,7 @@ use walbroker_service::{FleetSettings, NodeSettings, check_memory_limit, find_me
 
 /// The memory beside `memory_limit` and `cache_size`: the catalog, sessions and indexes.
 const BASE_MEMORY: ByteSize = ByteSize::mib(64);
+const MIN_DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::mib(512);
 const MIN_DEFAULT_CACHE_SIZE: ByteSize = ByteSize::mib(128);
 
 /// The part of `memory_limit` that buffers checkpoints and compactions. The rest holds changes.
@@ -40,8 +41,9 @@ pub struct PageServerSettings {
     #[arg(long, value_name = "SIZE", default_value = "32MiB")]
     pub checkpoint_size: ByteSize,
     /// Memory for changes until they are checkpointed, and for store transfers; the busiest timelines pause as it fills
-    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
-    pub memory_limit: ByteSize,
+    /// [default: an eighth of the machine or cgroup, and at least 512MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub memory_limit: Option<ByteSize>,
     /// Memory for pages that were recently written or read [default: a quarter of what memory_limit
     /// leaves of the machine or cgroup, and at least 128MiB]
     #[arg(long, value_name = "SIZE")]
@@ -59,9 +61,18 @@ pub struct PageServerSettings {
 }
 
 impl PageServerSettings {
+    /// Applies the default of `memory_limit`.
+    pub(crate) fn resolve_memory_limit(&self) -> ByteSize {
+        self.memory_limit.unwrap_or_else(|| {
+            let limit_bytes = find_memory_limit().map_or(0, |(limit, _)| limit.0);
+            ByteSize(limit_bytes / 8).max(MIN_DEFAULT_MEMORY_LIMIT)
+        })
+    }
+
     /// Applies the default of `cache_size`. It fails if the server would exceed a limit on its memory.
     pub(crate) fn resolve_memory_sizes(&self) -> anyhow::Result<MemorySizes> {
-        let other_bytes = self.memory_limit.0.saturating_add(BASE_MEMORY.0);
+        let memory_limit = self.resolve_memory_limit();
+        let other_bytes = memory_limit.0.saturating_add(BASE_MEMORY.0);
         let limit_bytes = find_memory_limit().map_or(0, |(limit, _)| limit.0);
         let default_size = ByteSize(limit_bytes.saturating_sub(other_bytes) / 4);
         let cache_size = self
@@ -73,7 +84,7 @@ impl PageServerSettings {
         )?;
         Ok(MemorySizes {
             cache_bytes: cache_size.0,
-            transfer_bytes: (self.memory_limit.0 / TRANSFER_DIVISOR).try_into()?,
+            transfer_bytes: (memory_limit.0 / TRANSFER_DIVISOR).try_into()?,
         })
     }
 
@@ -81,9 +92,9 @@ impl PageServerSettings {
         let Self {
             checkpoint_interval,
             checkpoint_size,
-            memory_limit,
             ..
         } = *self;
+        let memory_limit = self.resolve_memory_limit();
         ensure!(
             (Duration::from_millis(50)..=Duration::from_hours(24)).contains(&checkpoint_interval),
             "checkpoint_interval is {checkpoint_interval:?}, expected 50ms to 24h"

@@ -25,8 +25,12 @@ use crate::server::Server;
 use crate::service::PageService;
 use crate::shared::Shared;
 
-/// Two, so that a read or a probe need not wait for a step of a compaction.
-const BACKGROUND_THREAD_COUNT: usize = 2;
+/// The threads that checkpoint, merge and cache the shards. At least two, so that a read or a probe need
+/// not wait for a step of a compaction. Each has an allocator arena, whose free memory no other can use.
+fn count_background_threads() -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    core_count.saturating_sub(2).clamp(2, 6)
+}
 
 /// A runtime that may be dropped inside another runtime.
 struct BackgroundRuntime(Option<Runtime>);
@@ -82,10 +86,11 @@ pub async fn run_page_server(
     let registration = (settings.fleet).build_registration(role, listener.local_addr()?)?;
     let address = registration.address.clone();
 
-    let (_runtime, background) = BackgroundRuntime::start("page-store", BACKGROUND_THREAD_COUNT)?;
+    let (_runtime, background) =
+        BackgroundRuntime::start("page-store", count_background_threads())?;
     // The threads' arenas have their peaks at different times, and each keeps its own.
     background.spawn(release_free_memory_above(
-        settings.memory_limit.0 + memory.cache_bytes,
+        settings.resolve_memory_limit().0 + memory.cache_bytes,
     ));
     let opener = CatalogOpener::new(&transport, &settings.fleet, &settings.store);
     let opening = background.spawn(async move {

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use walbroker_local_cluster::{
-    ClusterSettings, LocalCluster, NodeName, compute_shared_cache_bytes, require_replaced_store,
+    ClusterSettings, LocalCluster, NodeName, compute_shared_memory_sizes, require_replaced_store,
 };
 use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
 use walbroker_service::{DEFAULT_CLUSTER_DIRECTORY, listen_for_shutdown};
@@ -214,7 +214,7 @@ async fn run_local_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
         (require_replaced_store(&settings.directory, &previous, &store).await)
             .context("--store differs from the cluster's store")?;
     }
-    share_default_cache(&mut settings);
+    share_default_memory(&mut settings);
     let Some(cluster) = shutdown
         .run_until_cancelled(LocalCluster::create(settings))
         .await
@@ -242,15 +242,17 @@ async fn run_local_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
         .unwrap_or(Ok(()))
 }
 
-/// Divides one machine's default cache among the page servers, unless the user may have set `cache_size`.
-fn share_default_cache(settings: &mut ClusterSettings) {
+/// Divides one machine's default memory among the page servers, except for a size that the user may have set.
+fn share_default_memory(settings: &mut ClusterSettings) {
     let flags = &mut settings.page_server_arguments;
-    let is_set = std::env::var_os("WALBROKER_CACHE_SIZE").is_some()
-        || (flags.iter())
-            .any(|flag| flag.starts_with("--cache-size") || flag.starts_with("--config"));
-    if settings.page_server_count > 1 && !is_set {
-        let cache_bytes = compute_shared_cache_bytes(settings.page_server_count);
-        flags.push(format!("--cache-size={cache_bytes}B"));
+    for (name, byte_count) in compute_shared_memory_sizes(settings.page_server_count) {
+        let flag = format!("--{}", name.replace('_', "-"));
+        let is_set = std::env::var_os(format!("WALBROKER_{}", name.to_uppercase())).is_some()
+            || (flags.iter())
+                .any(|other| other.starts_with(&flag) || other.starts_with("--config"));
+        if settings.page_server_count > 1 && !is_set {
+            flags.push(format!("{flag}={byte_count}B"));
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use rustix::process::{Pid, kill_process};
 use walbroker_catalog::Batch;
 use walbroker_core::{CatalogVersion, FormatLevel};
 use walbroker_harness::faults::disk::snapshot_directory;
-use walbroker_local_cluster::{ChildProcess, Signal, compute_shared_cache_bytes};
+use walbroker_local_cluster::{ChildProcess, Signal, compute_shared_memory_sizes};
 use walbroker_remote_store::encode_batch;
 use walbroker_remote_store::keys::format_batch_key;
 
@@ -139,7 +139,7 @@ async fn cluster_resumes_in_a_renamed_directory_and_in_a_copy_of_it() {
 #[tokio::test]
 async fn page_servers_share_one_default_cache_unless_its_size_is_set() {
     let _permit = acquire_cluster_permit().await;
-    let shared_flag = format!("--cache-size={}B", compute_shared_cache_bytes(2));
+    let shared_flag = format!("--cache-size={}B", compute_shared_memory_sizes(2)[0].1);
     for (flag, expected) in [
         ("--racks=3", shared_flag.as_str()),
         ("--page-server-flag=--cache-size=2MiB", "--cache-size=2MiB"),

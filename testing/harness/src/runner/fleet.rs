@@ -13,7 +13,7 @@ use walbroker_client::ClientSettings;
 use walbroker_core::NodeId;
 use walbroker_local_cluster::{
     ClusterSettings, FIRST_PAGE_SERVER_ID, LocalCluster, LocalNode, NodeName, ResourceUsage,
-    UnplannedExit, compute_shared_cache_bytes, set_store_credentials,
+    UnplannedExit, compute_shared_memory_sizes, set_store_credentials,
 };
 use walbroker_proto::Identity;
 use walbroker_remote_store::StoreSettings;
@@ -308,10 +308,9 @@ fn write_configuration(directory: &Path, fleet: &Fleet, role: Role) -> Result<Ve
     let mut table = table.clone();
     table.extend(entry.map(|(key, value)| (key.to_owned(), value.into())));
     if role == Role::PageServer {
-        let cache_bytes = compute_shared_cache_bytes(fleet.page_servers);
-        table
-            .entry("cache_size")
-            .or_insert(cache_bytes.to_string().into());
+        for (name, byte_count) in compute_shared_memory_sizes(fleet.page_servers) {
+            table.entry(name).or_insert(byte_count.to_string().into());
+        }
     }
     let path = directory.join(format!("{}.toml", role.get_name()));
     std::fs::write(&path, table.to_string())?;
