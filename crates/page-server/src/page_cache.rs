@@ -237,11 +237,13 @@ impl PageCache {
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
+    use std::sync::Arc;
 
     use futures::future::BoxFuture;
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
-    use walbroker_core::{CatalogVersion, FormatLevel, Generation, NodeId, ShardId, TimelineId};
+    use walbroker_catalog::Catalog;
+    use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId, TimelineId};
     use walbroker_page_core::apply_delta;
     use walbroker_remote_store::checkpoints::{
         Claimant, ShardWriter, TransferBudget, WriteContext,
@@ -266,8 +268,8 @@ mod tests {
             Box::pin(async { Ok(()) })
         }
 
-        fn get_format_level(&self) -> FormatLevel {
-            FormatLevel::LATEST
+        fn get_catalog(&self) -> Arc<Catalog> {
+            Arc::default()
         }
 
         fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {

@@ -9,9 +9,9 @@ use futures::future::{BoxFuture, select_all};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use walbroker_catalog::ConsumerSpec;
+use walbroker_catalog::{Catalog, ConsumerSpec};
 use walbroker_core::timeouts::HANDOVER_CHECKPOINT_TIMEOUT;
-use walbroker_core::{CatalogVersion, FormatLevel, NodeId};
+use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_page_core::{Checkpoint, CheckpointView, StoreTask, TaskEvent, TaskId};
 use walbroker_proto::Identity;
 use walbroker_proto::v1::CheckpointShardRequest;
@@ -137,15 +137,14 @@ impl Worker {
         let known = known.unwrap_or(ShardView::new(self.id.shard));
         let store = self.shared.catalog.get_store();
         let consumer = ConsumerSpec::Shard(self.id.shard);
-        let owner = self
-            .shared
-            .catalog
-            .get_catalog()
-            .get_consumer_node(consumer);
+        let catalog = self.shared.catalog.get_catalog();
+        let owner = catalog.get_consumer_node(consumer);
         let mut view = if is_served && owner != Some(self.shared.node) {
             store.poll_view(&known, manifest_hint).await?
         } else {
-            store.load_usable_view(&known, manifest_hint).await?
+            store
+                .load_usable_view(&known, manifest_hint, &catalog)
+                .await?
         };
         // A staging clone's checkpoints hold pages that this fleet's log lacks.
         if view.get_manifest_number() > known.get_manifest_number()
@@ -340,8 +339,8 @@ impl WriteContext for Worker {
         Box::pin(self.shared.verifier.wait_for_verification(object))
     }
 
-    fn get_format_level(&self) -> FormatLevel {
-        self.shared.catalog.get_catalog().get_format_level()
+    fn get_catalog(&self) -> Arc<Catalog> {
+        self.shared.catalog.get_catalog()
     }
 
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent> {

@@ -124,6 +124,8 @@ pub enum PageLookup<'a, V> {
     Ready(&'a V, RecentPage),
     /// The shard is not loaded yet, or `min_lsn` is not applied.
     Waiting,
+    /// The owner's position is below the start of the log, because a run was lost after an expiry.
+    Lost { lsn: Lsn, archive_start_lsn: Lsn },
     /// This server neither owns nor follows the shard.
     NotServed,
 }

@@ -197,6 +197,7 @@ impl<V: CheckpointView> ShardTable<V> {
             return PageLookup::NotServed;
         };
         if let Some(view) = self.get_view(shard) {
+            let archive_start_lsn = self.catalog.get_archive_start_lsn(spec);
             let recent = match self.replay.get_applied_lsn(spec.id) {
                 Some(lsn) if lsn < min_lsn => None,
                 Some(_) => self.replay.get_recent_page(spec.id, page_number),
@@ -204,8 +205,22 @@ impl<V: CheckpointView> ShardTable<V> {
                     find_start_position(view, spec).lsn,
                 )),
             };
-            if let Some(recent) = recent.filter(|recent| recent.lsn >= min_lsn) {
+            if let Some(recent) =
+                recent.filter(|recent| recent.lsn >= min_lsn.max(archive_start_lsn))
+            {
                 return PageLookup::Ready(view, recent);
+            }
+            // A follower only lacks a later manifest.
+            if self.get_role(shard) == Some(Role::Owner)
+                && archive_start_lsn > spec.start_lsn
+                && let Some(lsn) = self
+                    .find_checkpoint_lsn(spec.id)
+                    .filter(|&lsn| lsn < archive_start_lsn)
+            {
+                return PageLookup::Lost {
+                    lsn,
+                    archive_start_lsn,
+                };
             }
         }
         // A standby holds the read too, because it may be about to follow.

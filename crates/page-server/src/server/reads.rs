@@ -68,6 +68,12 @@ impl Server {
                 recent,
             })),
             PageLookup::Waiting => Ok(None),
+            PageLookup::Lost {
+                lsn,
+                archive_start_lsn,
+            } => Err(Status::data_loss(format!(
+                "the checkpoint of timeline {timeline} ends at LSN {lsn}, and its log below LSN {archive_start_lsn} has expired"
+            ))),
             PageLookup::NotServed => {
                 self.shared.catalog.request_refresh();
                 Err(Status::failed_precondition(format!(

@@ -1,22 +1,22 @@
 //! Finds the manifests whose runs are all in the store.
 //!
 //! A manifest can name a missing run after a PUT to a copy of the store, or in a backup of a running
-//! cluster. Any older complete manifest is a valid base instead, and so is none, because the store
-//! keeps the whole log. A prefix of a manifest's runs is not: a merge relies on the runs after it.
+//! cluster. Any older complete manifest is a valid base instead, and so is none, unless the log after it
+//! has expired. A prefix of a manifest's runs is not: a merge relies on the runs after it.
 
 use std::collections::BTreeSet;
 
 use backon::Retryable;
 use futures::{StreamExt, TryStreamExt, stream};
+use walbroker_catalog::{Catalog, ConsumerSpec};
+use walbroker_core::TimelineId;
 
 use super::manifest::{StoredManifest, format_manifest_key};
+use super::manifest_retention::RECENT_MANIFEST_COUNT;
 use super::run::RunId;
 use super::run_writer::BACKOFF;
 use super::view::ShardView;
 use crate::{ObjectReference, RemoteStore, StoreError};
-
-/// Further back, a shard replays its whole log. Compaction has usually deleted those runs.
-const MAX_FALLBACK_DISTANCE: usize = 256;
 
 pub(super) const MAX_CONCURRENT_CHECKS: usize = 16;
 /// A large shard has too many parts to be checked without a failed request.
@@ -30,6 +30,7 @@ impl RemoteStore {
         &self,
         known: &ShardView,
         manifest_hint: u64,
+        catalog: &Catalog,
     ) -> Result<ShardView, StoreError> {
         let shard = known.shard;
         let latest = self.find_chain_end(shard, known.manifest_number, manifest_hint);
@@ -45,7 +46,9 @@ impl RemoteStore {
         if successor.await?.is_some() || !self.confirm_absence(&key).await? {
             return Err(StoreError::NotFound { key });
         }
-        let complete = self.find_complete_view(known, latest.number, &key).await?;
+        let complete = self
+            .find_complete_view(known, latest.number, &key, catalog)
+            .await?;
         Ok(ShardView {
             is_fallback: true,
             ..ShardView::from_manifest(shard, &latest, complete.runs)
@@ -54,15 +57,19 @@ impl RemoteStore {
 
     /// Returns the newest complete view below manifest `number`, which names `missing_key`, or the
     /// empty view. It reads only the indexes that `known` lacks.
+    ///
+    /// It fails if `catalog` has expired log that the view does not cover. The surviving runs are then the
+    /// only copy of those pages, and a fallback would delete them.
     pub(super) async fn find_complete_view(
         &self,
         known: &ShardView,
         number: u64,
         missing_key: &str,
+        catalog: &Catalog,
     ) -> Result<ShardView, StoreError> {
         let (shard, mut complete) = (known.shard, ShardView::new(known.shard));
         let mut missing_runs = BTreeSet::from_iter(RunId::parse_part_key(missing_key));
-        for number in (1..number).rev().take(MAX_FALLBACK_DISTANCE) {
+        for number in (1..number).rev().take(RECENT_MANIFEST_COUNT as usize) {
             let key = format_manifest_key(shard, number);
             let Some(content) = self.read_object(&key).await? else {
                 continue;
@@ -80,6 +87,12 @@ impl RemoteStore {
                     break;
                 }
             }
+        }
+        if let Some(timeline) = find_unreplayable_timeline(catalog, &complete) {
+            let reason = format!(
+                "it is missing, and the expired log of timeline {timeline} cannot rebuild it. Restore the object, or delete the shard's timelines with expired log"
+            );
+            return Err(StoreError::from_corruption(missing_key, reason));
         }
         tracing::error!(
             %shard,
@@ -120,4 +133,15 @@ impl RemoteStore {
         }
         Ok(ObjectReference { key, digest })
     }
+}
+
+/// Returns a timeline of the shard whose log has expired beyond its position in `view`.
+fn find_unreplayable_timeline(catalog: &Catalog, view: &ShardView) -> Option<TimelineId> {
+    let timelines = catalog.list_expiries(&Catalog::default()).into_iter();
+    (timelines.filter_map(|timeline| catalog.get_timeline(timeline)))
+        .filter(|spec| spec.consumer == ConsumerSpec::Shard(view.shard))
+        .find(|spec| {
+            view.find_lsn(spec.id).unwrap_or(spec.start_lsn) < catalog.get_archive_start_lsn(spec)
+        })
+        .map(|spec| spec.id)
 }

@@ -1,11 +1,13 @@
-//! A shard's manifest chain. It starts at 1 and has no gap, because no manifest is ever deleted: a
-//! paused owner could create a deleted number again, and take that for a commit.
+//! A shard's manifest chain. It starts at 1, and its only gaps are those of [`super::manifest_retention`].
 
+use bytes::Bytes;
 use futures::future::try_join_all;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{CatalogVersion, Generation, NodeId, ShardId};
 
+use super::manifest_retention::list_next_anchors;
 use super::run::RunReference;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
@@ -63,7 +65,7 @@ pub(super) fn format_manifest_key(shard: ShardId, number: u64) -> String {
     format!("{}{number:020}", format_manifest_prefix(shard))
 }
 
-fn format_manifest_prefix(shard: ShardId) -> String {
+pub(super) fn format_manifest_prefix(shard: ShardId) -> String {
     format!("{CHECKPOINTS_PREFIX}{shard}/manifests/")
 }
 
@@ -142,47 +144,86 @@ impl RemoteStore {
         known: u64,
         hint: u64,
     ) -> Result<Option<StoredManifest>, StoreError> {
-        let (mut present, mut content, mut absent) = (known, None, None);
-        let mut numbers = match hint > known {
+        let mut search = Search {
+            present: known,
+            content: None,
+            absent: None,
+        };
+        let numbers = match hint > known {
             true => vec![hint, hint.saturating_add(1)],
             false => vec![known + 1],
         };
-        while !numbers.is_empty() {
-            let keys: Vec<_> = numbers
-                .iter()
-                .map(|&number| format_manifest_key(shard, number))
-                .collect();
-            let results = try_join_all(keys.iter().map(|key| self.read_object(key))).await?;
-            // A manifest that exists overrules every 404 below it.
-            for (number, result) in numbers.into_iter().zip(results).rev() {
-                if result.is_some() {
-                    (present, content) = (number, result);
-                    break;
-                }
-                absent = Some(number);
+        self.read_candidates(shard, &mut search, numbers).await?;
+        self.finish_search(shard, &mut search).await?;
+        // The first candidates may have been deleted. A follower without a hint is rarely that far behind.
+        if search.content.is_none() && (known == 0 || hint > known) {
+            let anchors = list_next_anchors(known).into_iter().dedup().collect();
+            self.read_candidates(shard, &mut search, anchors).await?;
+            if search.content.is_some() {
+                search.absent = None;
+                self.finish_search(shard, &mut search).await?;
             }
-            numbers = plan_search_round(present, absent);
         }
-        let Some(content) = content else {
-            return Ok(None);
-        };
-        StoredManifest::decode(shard, present, &content).map(Some)
+        let decode = |content: Bytes| StoredManifest::decode(shard, search.present, &content);
+        search.content.map(decode).transpose()
+    }
+
+    async fn finish_search(&self, shard: ShardId, search: &mut Search) -> Result<(), StoreError> {
+        while let numbers = plan_search_round(search.present, search.absent)
+            && !numbers.is_empty()
+        {
+            self.read_candidates(shard, search, numbers).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the manifests with the ascending `numbers` in parallel.
+    async fn read_candidates(
+        &self,
+        shard: ShardId,
+        search: &mut Search,
+        numbers: Vec<u64>,
+    ) -> Result<(), StoreError> {
+        let keys = Vec::from_iter(
+            numbers
+                .iter()
+                .map(|&number| format_manifest_key(shard, number)),
+        );
+        let results = try_join_all(keys.iter().map(|key| self.read_object(key))).await?;
+        // A manifest that exists overrules every 404 below it.
+        for (number, result) in numbers.into_iter().zip(results).rev() {
+            if result.is_some() {
+                (search.present, search.content) = (number, result);
+                break;
+            }
+            search.absent = Some(number);
+        }
+        Ok(())
     }
 }
 
-/// Returns ascending numbers between `present` and `absent`, both excluded.
+/// The bounds of the end of a chain.
+struct Search {
+    present: u64,
+    /// That of manifest `present`, unless it was known before the search.
+    content: Option<Bytes>,
+    absent: Option<u64>,
+}
+
+/// Returns ascending numbers between `present` and `absent`, both excluded. They are multiples of a power
+/// of the fan-out, of which the last in the chain is never deleted.
 fn plan_search_round(present: u64, absent: Option<u64>) -> Vec<u64> {
-    let indexes = 1..SEARCH_FANOUT;
-    match absent {
-        None => indexes
-            .map(|index| present + SEARCH_FANOUT.pow(index as u32))
-            .collect(),
-        Some(absent) => {
-            let step = (absent - present).div_ceil(SEARCH_FANOUT);
-            indexes
-                .map(|index| present + index * step)
-                .filter(|&number| number < absent)
-                .collect()
-        }
-    }
+    let mut steps = std::iter::successors(Some(1), |step: &u64| step.checked_mul(SEARCH_FANOUT));
+    let find_next = |step| (present + 1).next_multiple_of(step);
+    let Some(absent) = absent else {
+        return (steps
+            .skip(1)
+            .take(SEARCH_FANOUT as usize - 1)
+            .map(find_next)
+            .dedup())
+        .collect();
+    };
+    let step = steps.find(|step| step.saturating_mul(SEARCH_FANOUT) >= absent - present);
+    let step = step.expect("the last step saturates");
+    (find_next(step)..absent).step_by(step as usize).collect()
 }

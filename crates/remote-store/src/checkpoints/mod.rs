@@ -9,6 +9,7 @@ mod block;
 mod completeness;
 mod list_budget;
 mod manifest;
+mod manifest_retention;
 mod merge;
 mod page_cursor;
 mod page_list;

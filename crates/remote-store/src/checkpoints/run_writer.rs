@@ -10,6 +10,7 @@ use itertools::{EitherOrBoth, Itertools};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::consume_budget;
 use tokio::task::{JoinError, JoinSet};
+use walbroker_catalog::Catalog;
 use walbroker_core::{FormatLevel, ShardId, TimelineId};
 use walbroker_page_core::{Checkpoint, CheckpointView, ReplayPosition};
 
@@ -43,8 +44,9 @@ pub trait WriteContext: Send + Sync {
     /// previous manifest counts as a failed attempt.
     fn report_write(&self, _is_success: bool) {}
 
-    /// Returns the cluster's level, which decides whether runs may be sparse and manifests deleted.
-    fn get_format_level(&self) -> FormatLevel;
+    /// Returns the latest known catalog. Its format level decides whether runs may be sparse and manifests
+    /// deleted, and its expired log whether a lost run can be rebuilt.
+    fn get_catalog(&self) -> Arc<Catalog>;
 
     /// Returns `page` at any LSN, so that a compaction need not read the changes below it.
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent>;
@@ -231,7 +233,7 @@ impl RunWriter {
         let changed = timelines.iter().map(|timeline| timeline.position.clone());
         let mut deleted = checkpoint.deleted_timelines.clone();
         deleted.retain(|&timeline| base.find_lsn(timeline).is_some());
-        if self.objects.context.get_format_level() >= FormatLevel::TAGGED {
+        if self.objects.context.get_catalog().get_format_level() >= FormatLevel::TAGGED {
             return self
                 .finish_run(part, changed.collect(), Some(deleted))
                 .await;

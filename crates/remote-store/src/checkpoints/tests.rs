@@ -1,4 +1,5 @@
 mod lost_objects;
+mod manifest_retention;
 mod page_lists;
 mod positions;
 
@@ -13,7 +14,9 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use tempfile::TempDir;
-use walbroker_core::{CatalogVersion, FormatLevel, Generation, Lsn, NodeId, ShardId};
+use walbroker_catalog::Catalog;
+use walbroker_catalog::testing::build_catalog;
+use walbroker_core::{CatalogVersion, Generation, Lsn, NodeId, ShardId};
 use walbroker_page_core::{
     Checkpoint, PAGE_SIZE, PageChanges, PageDelta, ReplayPosition, TimelineCheckpoint, apply_delta,
 };
@@ -35,10 +38,14 @@ const CLAIMANT: Claimant = Claimant {
     catalog_version: VERSION,
 };
 
-#[derive(Clone, Default)]
-struct CachedPages(Arc<Mutex<HashMap<PageKey, PageContent>>>, IsBeforeGate);
+#[derive(Clone)]
+struct CachedPages(Arc<Mutex<HashMap<PageKey, PageContent>>>, Arc<Catalog>);
 
-type IsBeforeGate = bool;
+impl Default for CachedPages {
+    fn default() -> Self {
+        Self(Arc::default(), Arc::new(build_catalog(3, 3, 1, 0)))
+    }
+}
 
 impl WriteContext for CachedPages {
     fn report_retry(&self, error: &StoreError) {
@@ -52,12 +59,8 @@ impl WriteContext for CachedPages {
         Box::pin(async { Ok(()) })
     }
 
-    fn get_format_level(&self) -> FormatLevel {
-        if self.1 {
-            FormatLevel::POSITIONAL
-        } else {
-            FormatLevel::LATEST
-        }
+    fn get_catalog(&self) -> Arc<Catalog> {
+        self.1.clone()
     }
 
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent> {
@@ -235,6 +238,8 @@ async fn fenced_owner_commits_nothing_and_deletes_nothing_that_its_successor_nee
         .await
         .unwrap();
     let stale_latest = fixture.find_latest().await;
+    // Only the first cleanup of a claim notices a successor.
+    predecessor.delete_unused_objects().await.unwrap();
 
     let (successor, _) = fixture.claim_shard().await;
     for _ in 0..3 {

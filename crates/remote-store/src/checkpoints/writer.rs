@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::sync::{Mutex, MutexGuard, OnceCell, watch};
-use walbroker_core::CatalogVersion;
+use walbroker_core::{CatalogVersion, FormatLevel};
 use walbroker_page_core::{Checkpoint, plan_compaction};
 
 use self::verification::VerifiedManifest;
 use super::manifest::{Claimant, MANIFEST_ENVELOPE, Manifest, format_manifest_key};
+use super::manifest_retention::is_deletable;
 use super::run::{Run, RunId, RunReference};
 use super::run_writer::{RunWriter, ShardStore, TransferBudget, WriteContext};
 use super::view::ShardView;
@@ -99,17 +100,18 @@ impl ShardWriter {
             context,
         });
         let store = &objects.store;
-        // A claim in a gap of the chain would succeed. Without a listing, `confirm_chain_end` guards it.
+        // A claim in a gap of the chain would succeed. One that passes this check all the same, after a pause
+        // or without a listing, is stopped by `require_no_later_anchor` and `confirm_chain_end`.
         let require_last = async {
             let successor = store.find_listed_manifest(shard, latest.manifest_number);
             let next_key = format_manifest_key(shard, claim);
             match successor.await {
-                Ok(None) => Ok(true),
-                Err(_) if !store.has_object(&next_key).await? => Ok(false),
+                Ok(None) => Ok(()),
+                Err(_) if !store.has_object(&next_key).await? => Ok(()),
                 _ => Err(CheckpointError::Fenced),
             }
         };
-        let (is_listed, ()) = tokio::try_join!(require_last, objects.wait_for_manifest(&latest))?;
+        tokio::try_join!(require_last, objects.wait_for_manifest(&latest))?;
         let manifest = Manifest {
             nonce: rand::random(),
             claimant,
@@ -147,7 +149,7 @@ impl ShardWriter {
             active_runs: parking_lot::Mutex::default(),
             last_commit: watch::Sender::new(view.clone()),
             verified_manifest: Mutex::default(),
-            chain_end_confirmation: OnceCell::new_with(is_listed.then_some(())),
+            chain_end_confirmation: OnceCell::new(),
         };
         Ok((writer, view))
     }
@@ -231,7 +233,7 @@ impl ShardWriter {
         Ok(store.delete_objects(keys).await?)
     }
 
-    /// Deletes superseded runs, and the abandoned runs of this and earlier claims.
+    /// Deletes superseded runs, the abandoned runs of this and earlier claims, and old manifests.
     ///
     /// It is safe however late the deletions take effect, and after fencing: every later manifest
     /// holds only runs of this writer's last one, active runs and runs with ids from `next_run` on.
@@ -247,14 +249,29 @@ impl ShardWriter {
         };
         used_runs.extend(view.runs.iter().map(|run| run.reference.id));
         let is_unused = |id| id < next_run && !used_runs.contains(&id);
-        let ShardStore { store, shard, .. } = &*self.objects;
+        let ShardStore {
+            store,
+            shard,
+            context,
+            ..
+        } = &*self.objects;
         let objects = store.list_objects(&RunId::format_prefix(*shard)).await?;
         let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
         keys.retain(|key| RunId::parse_part_key(key).is_some_and(is_unused));
         if !keys.is_empty() {
             self.wait_for_deletion(&view).await?;
         }
-        Ok(store.delete_objects(keys).await?)
+        store.delete_objects(keys).await?;
+        // Releases up to 0.5.0 take a deleted number for the end of the chain.
+        if context.get_catalog().get_format_level() >= FormatLevel::TAGGED
+            && is_deletable(1, view.manifest_number)
+        {
+            self.wait_for_deletion(&view).await?;
+            store
+                .delete_old_manifests(*shard, view.manifest_number)
+                .await?;
+        }
+        Ok(())
     }
 
     async fn lock_chain_end(&self) -> Result<MutexGuard<'_, ChainEnd>, CheckpointError> {

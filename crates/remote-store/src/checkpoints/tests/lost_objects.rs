@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use walbroker_catalog::{Change, ConsumerSpec, Expiry, TimelineRequest};
 use walbroker_page_core::CheckpointView;
 
 use super::*;
@@ -26,8 +27,8 @@ impl WriteContext for Verifier {
         })
     }
 
-    fn get_format_level(&self) -> FormatLevel {
-        FormatLevel::LATEST
+    fn get_catalog(&self) -> Arc<Catalog> {
+        CachedPages::default().1
     }
 
     fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {
@@ -54,7 +55,8 @@ impl Fixture {
     }
 
     async fn load_usable_view(&self) -> ShardView {
-        (self.store.load_usable_view(&ShardView::new(SHARD), 0).await).unwrap()
+        let (empty, catalog) = (ShardView::new(SHARD), &self.cached_pages.1);
+        (self.store.load_usable_view(&empty, 0, catalog).await).unwrap()
     }
 
     async fn claim_usable_view(&self) -> ShardWriter {
@@ -261,8 +263,8 @@ impl<R: Fn() + Send + Sync, V: Fn(&str) -> bool + Send + Sync> WriteContext
         })
     }
 
-    fn get_format_level(&self) -> FormatLevel {
-        FormatLevel::LATEST
+    fn get_catalog(&self) -> Arc<Catalog> {
+        CachedPages::default().1
     }
 
     fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {
@@ -342,4 +344,42 @@ async fn trust_extends_to_checkpoints_of_the_same_claim_but_not_through_another_
     let trusted = fixture.find_latest().await.inherit_trust(&trusted.unwrap());
     let diverged = write_pages(&clone_writer, 1, 3).await;
     assert!(diverged.inherit_trust(&trusted.unwrap()).is_none());
+}
+
+#[tokio::test]
+async fn lost_run_is_no_reason_to_drop_the_only_copy_of_expired_log() {
+    let fixture = Fixture::with_cluster().await;
+    let (mut catalog, consumer) = (build_catalog(3, 3, 1, 0), ConsumerSpec::Shard(SHARD));
+    let request = TimelineRequest {
+        consumer: Some(consumer),
+        ..TimelineRequest::new(1.into())
+    };
+    let spec = catalog.place_timelines(&[request]).unwrap()[0];
+    let lsn = Lsn(spec.segment_size.to_bytes());
+    let expiry = Expiry {
+        timeline: spec.id,
+        lsn,
+        consumer,
+        age_seconds: None,
+    };
+    (catalog.apply_changes([Change::CreateTimeline(spec), Change::ExpireLog(expiry)])).unwrap();
+    let writer = fixture.claim_usable_view().await;
+    let mut checkpoint = create_checkpoint(1..2, 0..1, 1);
+    checkpoint.timelines[0].position.lsn = lsn;
+    let first = writer.write_checkpoint(&checkpoint, VERSION).await.unwrap();
+    let (store, empty) = (&fixture.store, ShardView::new(SHARD));
+
+    fixture.remove_first_part_of_last_run(&write_pages(&writer, 1, 2).await);
+    let view = store.load_usable_view(&empty, 0, &catalog).await.unwrap();
+    assert!(view.is_fallback() && view.has_same_positions(&first));
+
+    fixture.remove_first_part_of_last_run(&first);
+    let error = store
+        .load_usable_view(&empty, 0, &catalog)
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("the expired log of timeline"),
+        "{error}"
+    );
 }

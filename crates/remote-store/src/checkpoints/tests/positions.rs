@@ -19,7 +19,11 @@ async fn positions_match_a_model_through_deletions_merges_and_the_format_gate() 
     let mut draw_timeline = || (numbers.next().unwrap() % TIMELINE_COUNT) as u128;
     let (mut model, mut deleted) = (BTreeMap::new(), Vec::new());
     for (round, value) in (1..=120).enumerate() {
-        fixture.cached_pages.1 = round < 20;
+        fixture.cached_pages.1 = if round < 20 {
+            Arc::default()
+        } else {
+            CachedPages::default().1
+        };
         let (writer, previous) = fixture.claim_shard().await;
         // One large timeline keeps deletions from causing a merge of all runs.
         let mut checkpoint = create_checkpoint(1000..1000 + u128::from(round == 0), 0..600, 1);

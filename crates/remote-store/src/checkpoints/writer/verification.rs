@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 
 use super::{CheckpointError, ShardWriter};
 use crate::checkpoints::completeness::MAX_CONCURRENT_CHECKS;
+use crate::checkpoints::manifest::format_manifest_key;
+use crate::checkpoints::manifest_retention::list_next_anchors;
 use crate::checkpoints::run::RunId;
 use crate::checkpoints::run_writer::{BACKOFF, ShardStore};
 use crate::checkpoints::view::ShardView;
@@ -37,7 +39,12 @@ impl ShardWriter {
             return Ok(view);
         };
         let ShardStore { store, context, .. } = &*self.objects;
-        if let Err(error) = context.verify_object(&manifest).await {
+        let (fencing, verification) = tokio::join!(
+            self.require_no_later_anchor(view.manifest_number),
+            context.verify_object(&manifest)
+        );
+        fencing?;
+        if let Err(error) = verification {
             self.objects.wait_for_manifest(&view).await?;
             return Err(error.into());
         }
@@ -65,6 +72,22 @@ impl ShardWriter {
             part_keys: Mutex::default(),
         };
         Ok(view)
+    }
+
+    /// Fails if this writer's manifest `number` may have replaced a deleted one. An anchor is deleted only
+    /// after the next has been created, so the reads are in ascending order.
+    async fn require_no_later_anchor(&self, number: u64) -> Result<(), CheckpointError> {
+        let ShardStore { store, shard, .. } = &*self.objects;
+        for anchor in list_next_anchors(number) {
+            if store
+                .has_object(&format_manifest_key(*shard, anchor))
+                .await?
+                && anchor > self.lock_chain_end().await?.view.manifest_number
+            {
+                return Err(CheckpointError::Fenced);
+            }
+        }
+        Ok(())
     }
 
     /// Waits until the runs that `view` has replaced may be deleted. In a restored store, the deletion
@@ -101,7 +124,10 @@ impl ShardWriter {
         let (view, number) = (&chain_end.view, chain_end.view.manifest_number);
         // A successor's compaction may have deleted the run.
         if (store.find_confirmed_manifest(view.shard, number, 0).await?).is_none() {
-            let complete = store.find_complete_view(view, number, missing_key).await?;
+            let catalog = self.objects.context.get_catalog();
+            let complete = store
+                .find_complete_view(view, number, missing_key, &catalog)
+                .await?;
             self.create_manifest(&mut chain_end, complete.runs).await?;
         }
         // Pending checkpoints and merges build on the abandoned runs.

@@ -54,7 +54,8 @@ async fn claim_in_a_gap_of_the_chain_deletes_nothing_and_ends_when_listings_retu
     let fault = fixture.store.add_fault(create_listing_fault());
     let empty = ShardView::new(shard);
     let last = predecessor.subscribe_to_commits().borrow().clone();
-    let before_gap = store.load_usable_view(&empty, last.get_manifest_number() - 10);
+    let catalog = Default::default();
+    let before_gap = store.load_usable_view(&empty, last.get_manifest_number() - 10, &catalog);
     let claim = claim_after(&fixture, before_gap.await.unwrap());
     let writer = claim.await.unwrap();
     let compaction = writer.compact_runs(false).await.unwrap().unwrap();

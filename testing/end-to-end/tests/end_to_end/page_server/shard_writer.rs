@@ -1,7 +1,10 @@
 //! Extends a shard's manifest chain from the test process, as another fleet's page server would.
 
+use std::sync::Arc;
+
 use futures::future::BoxFuture;
-use walbroker_core::{FormatLevel, Generation, ShardId};
+use walbroker_catalog::Catalog;
+use walbroker_core::{Generation, ShardId};
 use walbroker_page_core::{Checkpoint, CheckpointView, TimelineCheckpoint};
 use walbroker_remote_store::checkpoints::{
     CheckpointError, Claimant, PageContent, PageKey, ShardView, ShardWriter, TransferBudget,
@@ -17,8 +20,8 @@ struct UncheckedContext;
 impl WriteContext for UncheckedContext {
     fn report_retry(&self, _: &StoreError) {}
 
-    fn get_format_level(&self) -> FormatLevel {
-        FormatLevel::LATEST
+    fn get_catalog(&self) -> Arc<Catalog> {
+        Arc::default()
     }
 
     fn find_cached_page(&self, _: PageKey) -> Option<PageContent> {
