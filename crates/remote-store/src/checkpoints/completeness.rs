@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use backon::Retryable;
 use futures::{StreamExt, TryStreamExt, stream};
-use walbroker_catalog::{Catalog, ConsumerSpec};
+use walbroker_catalog::Catalog;
 use walbroker_core::TimelineId;
 
 use super::manifest::{StoredManifest, format_manifest_key};
@@ -137,9 +137,8 @@ impl RemoteStore {
 
 /// Returns a timeline of the shard whose log has expired beyond its position in `view`.
 fn find_unreplayable_timeline(catalog: &Catalog, view: &ShardView) -> Option<TimelineId> {
-    let timelines = catalog.list_expiries(&Catalog::default()).into_iter();
-    (timelines.filter_map(|timeline| catalog.get_timeline(timeline)))
-        .filter(|spec| spec.consumer == ConsumerSpec::Shard(view.shard))
+    catalog
+        .iter_shard_timelines(view.shard)
         .find(|spec| {
             view.find_lsn(spec.id).unwrap_or(spec.start_lsn) < catalog.get_archive_start_lsn(spec)
         })
