@@ -7,7 +7,7 @@ use walbroker_core::{Lsn, ShardId, TimelineId};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum PageServerEvent {
-    /// The claim's checkpoint ends at `positions`, and at the start of every other timeline. A former
+    /// The claim's checkpoint ends at `positions`, and at the start of every other timeline, which sleeps. A former
     /// follower has already replayed beyond them.
     ShardClaimed {
         shard: ShardId,

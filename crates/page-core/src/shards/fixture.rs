@@ -56,7 +56,7 @@ pub(super) struct Server {
     event: Option<(TaskId, TaskEvent<Manifest>)>,
     is_event_verified: bool,
     /// The position in the last recorded claim or checkpoint.
-    recorded_lsn: Lsn,
+    pub(super) recorded_lsn: Option<Lsn>,
     pub(super) reported_lsn: Lsn,
     pub(super) claim: Option<u64>,
     is_watching: bool,
@@ -104,7 +104,7 @@ impl Fleet {
             checkpoint: None,
             event: None,
             is_event_verified: false,
-            recorded_lsn: Lsn(0),
+            recorded_lsn: None,
             reported_lsn: Lsn(0),
             claim: None,
             is_watching: false,
@@ -440,12 +440,12 @@ impl Fleet {
                     | PageServerEvent::CheckpointCommitted { positions, .. },
                 ) => {
                     let position = positions.iter().find(|(id, _)| *id == self.spec.id);
-                    server.recorded_lsn = position.map_or(server.recorded_lsn, |(_, lsn)| *lsn);
+                    server.recorded_lsn = position.map(|(_, lsn)| *lsn).or(server.recorded_lsn);
                 }
                 ShardCommand::ReportDurable(_, lsn) => {
                     server.reported_lsn = server.reported_lsn.max(lsn);
                     assert!(
-                        lsn <= server.recorded_lsn,
+                        lsn <= server.recorded_lsn.unwrap_or_default(),
                         "LSN {lsn} is reported before its checkpoint is recorded"
                     );
                     assert!(

@@ -148,3 +148,12 @@ fn every_answer_is_exact_in_any_order_of_sleep_moves_and_checkpoints() {
     }
     assert!(sleeping_answer_count > 1000, "{sleeping_answer_count}");
 }
+
+#[test]
+fn claim_records_an_awake_timeline_that_no_checkpoint_has() {
+    let mut fleet = Fleet::new(true);
+    fleet.assign_shard(1);
+    fleet.run_servers(1..2, 10);
+    assert!(fleet.manifest.position.is_none() && fleet.servers[1].claim > Some(0));
+    assert_eq!(fleet.servers[1].recorded_lsn, Some(Lsn(0)));
+}

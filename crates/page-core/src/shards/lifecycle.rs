@@ -282,8 +282,15 @@ impl<V: CheckpointView> ShardTable<V> {
     fn handle_claim(&mut self, shard: ShardId, view: V) {
         let claim = view.get_manifest_number();
         self.replay.set_followed(shard, false);
-        let positions = view.iter_positions();
-        let positions = Vec::from_iter(positions.map(|position| (position.timeline, position.lsn)));
+        let timelines = self.replay.list_timelines(shard);
+        let unstored =
+            (timelines.iter()).filter(|&&timeline| view.find_position(timeline).is_none());
+        // The history checker attributes what a follower has applied to the claims that name the timeline.
+        let positions = (view
+            .iter_positions()
+            .map(|position| (position.timeline, position.lsn)))
+        .chain(unstored.map(|&timeline| (timeline, self.replay.get_durable_lsn(timeline))));
+        let positions = Vec::from_iter(positions);
         let slot = self.get_slot_mut(shard);
         (slot.phase, slot.view) = (Phase::Claimed(claim), Some(view));
         slot.failure_time = None;
@@ -294,7 +301,7 @@ impl<V: CheckpointView> ShardTable<V> {
             positions,
         };
         self.commands.push(ShardCommand::RecordEvent(event));
-        for timeline in self.replay.list_timelines(shard) {
+        for timeline in timelines {
             self.change_claim(timeline, Some(claim));
         }
         self.advance_timelines();
