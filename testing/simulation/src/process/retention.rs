@@ -12,6 +12,7 @@ use walbroker_retention_core::{
 };
 
 use super::Environment;
+use crate::LOG_NODES;
 use crate::store::StoreRequest;
 use crate::world::World;
 
@@ -49,7 +50,19 @@ impl RetentionDriver {
             ages: AgeSchedule::new(node),
             catalog: catalog.clone(),
         };
-        for &garbage in &environment.world.disks[&node].unswept_garbage {
+        let (world, disk) = (&environment.world, &environment.world.disks[&node]);
+        let mut garbage = disk.unswept_garbage.clone();
+        // A recovery of the store asks its first three nodes for a full sweep.
+        if disk.recovered_version > disk.swept_version && LOG_NODES[..3].contains(&node) {
+            garbage.extend(world.store.segments.keys().map(|&(timeline, _)| {
+                if catalog.is_deleted(timeline) {
+                    Garbage::DeletedTimeline(timeline)
+                } else {
+                    Garbage::ExpiredLog(timeline)
+                }
+            }));
+        }
+        for garbage in garbage {
             driver.sweeps.restore_garbage(environment.now, garbage);
         }
         driver.handle_catalog(environment, catalog);
