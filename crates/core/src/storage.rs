@@ -1,6 +1,5 @@
 //! The contract between a log node and its disk.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -100,10 +99,7 @@ pub struct StoredState {
 /// How long after it was sent a PUT can take effect. S3 refuses a request whose signature is older.
 pub const MAX_PUT_DELAY: Duration = Duration::from_secs(15 * 60);
 
-/// The payload of one block of a tail object.
-pub const TAIL_BLOCK_BYTES: u64 = 4096;
-
-/// Names an object in which one log node has offloaded incomplete segments of many timelines.
+/// Names an object in which release 0.5.0 or earlier has offloaded one node's incomplete segments of many timelines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TailId {
     pub generation: Generation,
@@ -111,31 +107,17 @@ pub struct TailId {
     pub sequence: u64,
 }
 
-/// An object that a process of `generation` stores before it may send a DELETE for `tail`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct DeletionIntent {
+/// The log bytes of `range` are at `offset` in a tail object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailExtent {
     pub tail: TailId,
-    pub generation: Generation,
+    /// The payload size of the whole object.
+    pub object_bytes: u64,
+    pub offset: u64,
+    pub range: Range<Lsn>,
 }
 
-/// One node's objects. `intents` is listed before `tails`, because it is deleted after them.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TailListing {
-    pub intents: Vec<DeletionIntent>,
-    pub tails: Vec<TailId>,
-    /// The payload size of each of `tails`, unless it is known to be corrupt.
-    pub payload_sizes: BTreeMap<TailId, u64>,
-}
-
-impl TailListing {
-    /// Returns whether `tail` is large enough for `payload_bytes`. An object that ends in an index
-    /// has only complete blocks before it.
-    pub fn has_payload(&self, tail: TailId, payload_bytes: u64) -> bool {
-        (self.payload_sizes.get(&tail)).is_some_and(|&size| {
-            size == payload_bytes || size >= payload_bytes.next_multiple_of(TAIL_BLOCK_BYTES)
-        })
-    }
-}
+crate::define_message!(TailExtent { tail = 1, object_bytes = 2, offset = 3, range = 4 });
 
 /// Whether the disk is known to hold everything that the node has promised.
 ///
@@ -167,7 +149,3 @@ pub const MAX_RUN_COUNT: usize = 8;
 pub fn has_compaction_backlog(run_count: usize) -> bool {
     run_count > 4 * MAX_RUN_COUNT
 }
-
-/// The committed ranges that make up the payload of a tail object, in order. A range without a
-/// timeline holds zeros instead of bytes that could not be read.
-pub type TailIndex = Vec<(Option<TimelineId>, Range<Lsn>)>;

@@ -44,7 +44,7 @@ define_causes! {
     "Several disks were lost, or a trusted writer announced a false commit. Run `walbroker timeline repair`, which says what can be resumed.";
     TailMissing, "tail_missing", Critical,
     "offloaded log bytes are missing from the object store, and no peer has supplied them",
-    "Check the store, start the log nodes that are down, and restore whatever was deleted under tails/. Appends still commit.";
+    "Check the store, start the log nodes that are down, and restore whatever was deleted under segments/TIMELINE/partial/ or tails/. Appends still commit.";
     SegmentMissing, "segment_missing", Critical,
     "a trimmed segment is missing from the object store",
     "`walbroker store verify` lists all missing objects. Restore them from a backup, or delete the timeline. Appends still commit.";

@@ -5,9 +5,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use walbroker_catalog::ConsumerSpec;
+use walbroker_core::partial_segments::{ArchiveMode, ArchiveOutcome};
 use walbroker_core::progress::{NodeLoad, Progress};
 use walbroker_core::protocol::Alarm;
-use walbroker_core::storage::{TailId, TailListing};
+use walbroker_core::storage::TailId;
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{
     Generation, LeaseEpoch, Lsn, NodeId, SegmentIndex, SegmentSize, TenantId, Term, TimelineId,
@@ -27,8 +28,30 @@ pub enum ReadPart {
     Disk(Range<Lsn>),
     /// A range within one uploaded segment.
     Segment(Range<Lsn>),
-    /// A byte range of one of this node's tail objects.
-    Tail(TailId, Range<u64>),
+    /// A range for [`walbroker_core::partial_segments::read_range`].
+    Partial(Range<Lsn>),
+    /// A range at `offset` in one of this node's tail objects. If that is gone, read it like `Partial`.
+    Tail {
+        tail: TailId,
+        offset: u64,
+        range: Range<Lsn>,
+    },
+}
+
+impl ReadPart {
+    /// Returns the LSNs of the part.
+    pub fn get_range(&self) -> Range<Lsn> {
+        let (Self::Disk(range)
+        | Self::Segment(range)
+        | Self::Partial(range)
+        | Self::Tail { range, .. }) = self;
+        range.clone()
+    }
+
+    /// Returns whether the part is in partial segments or in a tail object.
+    pub fn is_offloaded(&self) -> bool {
+        matches!(self, Self::Partial(_) | Self::Tail { .. })
+    }
 }
 
 /// A range of a log, as the concatenation of `parts`.
@@ -43,11 +66,9 @@ pub struct ReadPlan {
 }
 
 impl ReadPlan {
-    /// Returns whether a part is in a tail object.
+    /// Returns whether a part is offloaded.
     pub fn has_tail(&self) -> bool {
-        self.parts
-            .iter()
-            .any(|part| matches!(part, ReadPart::Tail(..)))
+        self.parts.iter().any(ReadPart::is_offloaded)
     }
 
     /// Returns the length of the range.
@@ -64,8 +85,8 @@ pub enum Action {
         task: TaskId,
         plan: ReadPlan,
     },
-    /// Like `Read`, for committed bytes in a tail object that may be lost. After a failure, read them
-    /// from a peer. Report [`Completion::Read`].
+    /// Like `Read`, but read offloaded bytes from a peer after a failure, and store them again if the
+    /// store lacks them. So do all actions below that have a plan. Report [`Completion::Read`].
     ReadWithPeers {
         task: TaskId,
         plan: ReadPlan,
@@ -86,20 +107,25 @@ pub enum Action {
         /// If the store fails, it suffices that other log nodes find the digest in theirs.
         may_delegate: bool,
     },
-    /// Store the concatenation of `plans` as a tail object. If a plan has a [`ReadPart::Tail`] and
-    /// cannot be read, read its range from a peer, as for `Upload` and `CompareSegment`. If that
-    /// fails too, store zeros for it, unless no plan is left.
-    Offload {
-        tail: TailId,
-        plans: Vec<ReadPlan>,
+    /// Pass the bytes of `plan` to [`walbroker_core::partial_segments::archive_range`], and confirm that
+    /// it has used the cluster's store.
+    Archive {
+        task: TaskId,
+        plan: ReadPlan,
+        mode: ArchiveMode,
     },
-    ListTails,
+    /// Run [`walbroker_core::partial_segments::sweep_partials`].
+    SweepPartials {
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+    },
+    /// Read the offloaded bytes of the plan, and discard them.
+    Audit(ReadPlan),
+    /// No replica refers to a tail object any more. Delete each of this node's, once the store has its
+    /// bytes elsewhere.
+    DeleteTails,
     /// Test whether the object store accepts this node's writes.
     ProbeStore,
-    /// Store a [`walbroker_core::storage::DeletionIntent`], read the catalog, and delete the object only if
-    /// this generation is still current. [`walbroker_core::rules::select_usable_tails`] relies on that order.
-    /// A failure needs no report: the next listing finds the object again.
-    DeleteTail(TailId),
     /// Commit [`walbroker_catalog::AdmissionChange::Exclude`] for those of these nodes that still have
     /// the generation, and then report [`Completion::ChangeAdmission`] whatever the outcome.
     ExcludeNodes(Vec<(NodeId, Generation)>),
@@ -157,15 +183,22 @@ pub enum Completion {
         segment: SegmentIndex,
         outcome: UploadOutcome,
     },
-    Offload {
-        tail: TailId,
-        is_stored: bool,
-        /// The indexes of the plans for which the object holds only zeros.
-        unreadable_indexes: Vec<usize>,
+    Archive {
+        task: TaskId,
+        /// `None` after a failure.
+        outcome: Option<ArchiveOutcome>,
+    },
+    SweepPartials {
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+        has_failed: bool,
+    },
+    Audit {
+        timeline: TimelineId,
+        /// False if the store lacks a byte that no peer has supplied, and `None` after a failure.
+        is_found: Option<bool>,
     },
     ChangeAdmission,
-    /// `None` if the listing failed.
-    ListTails(Option<TailListing>),
     ProbeStore {
         is_writable: bool,
     },
@@ -180,14 +213,8 @@ pub enum Event {
         timeline: TimelineId,
         lsn: Lsn,
     },
-    /// The replica has moved its log below `lsn` to a tail object, or left that part of a matched
-    /// segment to the store.
+    /// The replica has left its log below `lsn` to partial segments, or to a matched segment.
     Offloaded {
-        timeline: TimelineId,
-        lsn: Lsn,
-    },
-    /// The replica has moved the extent that ends at `lsn` out of a sparse tail object.
-    ExtentRelocated {
         timeline: TimelineId,
         lsn: Lsn,
     },
@@ -257,4 +284,6 @@ pub struct NodeStatistics {
     pub uncommitted_bytes: u64,
     /// The age of the oldest complete, committed segment that is not known to be stored.
     pub max_upload_wait: std::time::Duration,
+    /// The idle replicas whose archival has waited for a tenth of `archive_after`.
+    pub overdue_archival_count: usize,
 }

@@ -11,7 +11,6 @@ use walbroker_core::progress::Incarnation;
 use walbroker_core::protocol::{
     Flushed, Refusal, Refused, ReplyBody, RequestBody, RequestTag, Response,
 };
-use walbroker_core::storage::TailId;
 use walbroker_core::timeouts::LOG_NODE_PEER_TIMEOUTS;
 use walbroker_core::{
     CatalogVersion, FormatLevel, Generation, Instant, Membership, MembershipVersion, NodeId,
@@ -26,11 +25,10 @@ use super::sessions::Sessions;
 use super::{Action, DiskUsage, Event, LogNodeSettings, NodeIdentity, SessionId, TrustedTenants};
 use crate::archive::comparison::MAX_COMPARISON_COUNT;
 use crate::archive::holds::Holds;
-use crate::archive::tail_table::TailTable;
+use crate::archive::partial::Archiver;
 use crate::archive::transfers::TransferQueue;
 use crate::archive::upload_queue::UploadQueue;
 use crate::lifecycle::hibernation::ShardWatches;
-use crate::lifecycle::metadata::TailExtent;
 use crate::load::admission::AdmissionController;
 use crate::replication::exclusion::ExclusionState;
 use crate::replication::fetches::FetchQueue;
@@ -69,7 +67,6 @@ pub(super) struct Context {
     pub(super) fetches: FetchQueue,
     pub(super) probe_budget: TokenBucket,
     pub(super) uploads: UploadQueue,
-    /// Each has the [`StoreHealth::resumption_count`] of its start.
     /// Each has the `resumption_count` of its start.
     pub(super) comparisons: TransferQueue<(TimelineId, SegmentIndex), TimelineId, u64>,
     pub(super) cache: RecordCache,
@@ -82,7 +79,7 @@ pub(super) struct Context {
     /// The total of the last sweep.
     pub(super) uncommitted_bytes: u64,
     pub(super) offloads: OffloadHealth,
-    pub(super) tails: TailTable,
+    pub(super) archiver: Archiver,
     pub(super) needs_catalog: bool,
     pub(super) is_draining: bool,
     /// The version that the replicas reflect.
@@ -136,7 +133,7 @@ impl Context {
             stream_count: 0,
             uncommitted_bytes: 0,
             offloads: OffloadHealth::default(),
-            tails: TailTable::default(),
+            archiver: Archiver::default(),
             needs_catalog: false,
             is_draining: false,
             catalog_version: CatalogVersion::default(),
@@ -302,23 +299,5 @@ impl Context {
             self.sessions
                 .broadcast_response(&Response::Generations(raised));
         }
-    }
-
-    /// Drops `extent`, whose replica has queued metadata without it.
-    pub(super) fn release_extent(&mut self, extent: &TailExtent) {
-        self.tails.remove_extent(extent);
-        self.delete_unreferenced_tail(extent.tail);
-    }
-
-    /// If `tail` has no extent, deletes it once no durable metadata refers to it.
-    pub(super) fn delete_unreferenced_tail(&mut self, tail: TailId) {
-        if self.tails.contains(tail) {
-            return;
-        }
-        self.save_metadata();
-        self.emit_after(
-            self.metadata_batch,
-            Output::Action(Action::DeleteTail(tail)),
-        );
     }
 }

@@ -534,6 +534,10 @@ fn dispatch_request(
             replica.reset_observed_commit(context, end_lsn);
             replica.send_state(context, session, ReplyBody::State)
         }
+        (RequestBody::ResumeFromStore(start), SessionRole::Client { tenant: None }) => {
+            replica.resume_from_store(context, start);
+            replica.send_state(context, session, ReplyBody::State)
+        }
         (RequestBody::AcceptDamage, SessionRole::Client { tenant: None }) => {
             replica.treat_damaged_disk_as_rebooted(context);
             replica.send_state(context, session, ReplyBody::State)

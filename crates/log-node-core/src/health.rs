@@ -10,7 +10,7 @@ use walbroker_core::protocol::UploadLimit;
 const STORE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Successes further apart than this say nothing about the time between them.
 const MAX_STORE_EVIDENCE_GAP: Duration = Duration::from_secs(4);
-/// How long a stored tail object counts as progress. The next one may first need a checkpoint.
+/// How long a stored partial segment counts as progress. The next one may first need a checkpoint.
 const OFFLOAD_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limits the rest of that time after a failed offload.
 const OFFLOAD_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -58,8 +58,12 @@ impl LogNode {
                     .flat_map(find_problems)
                     .collect()
             };
-        for timeline in self.list_timelines_with_missing_tail() {
+        for timeline in context.archiver.audits.iter_missing(now) {
             replica_problems.push((timeline, Cause::TailMissing, String::new()));
+        }
+        for timeline in context.archiver.iter_mismatches() {
+            let detail = "a partial segment".to_owned();
+            replica_problems.push((timeline, Cause::SegmentMismatch, detail));
         }
         let observations = &context.observations;
         for (timeline, detail) in observations.iter_read_failures() {
@@ -165,7 +169,7 @@ impl LogNode {
     pub fn list_tail_references(&self) -> Vec<TailReference> {
         let mut references = BTreeMap::new();
         for replica in self.replicas.iter_replicas() {
-            for extent in replica.get_extents() {
+            for extent in replica.log.get_extents() {
                 let reference = references.entry(extent.tail).or_insert(TailReference {
                     tail: extent.tail,
                     payload_bytes: extent.object_bytes,

@@ -32,14 +32,12 @@ use walbroker_core::flow::MemoryBudget;
 use walbroker_core::links::Links;
 use walbroker_core::progress::Report;
 use walbroker_core::protocol::{Refusal, Response};
+pub use walbroker_core::storage::DiskVerification;
 use walbroker_core::storage::WriteOperation;
-pub use walbroker_core::storage::{DiskVerification, TailIndex};
 pub use walbroker_core::timeouts::TICK_INTERVAL;
 use walbroker_core::{BatchId, Instant, NodeId, TimelineId};
 
 pub use self::actions::*;
-use self::archive::offload::Offloader;
-pub use self::archive::tail_substitution::TailSubstitution;
 pub use self::authorization::TrustedTenants;
 use self::context::Context;
 pub use self::inspection::RefusalCounts;
@@ -50,7 +48,7 @@ use self::lifecycle::metadata::{NodeMetadata, encode_metadata};
 pub use self::lifecycle::recovery::{NodeIdentity, Startup};
 pub use self::lifecycle::removed_disk::find_lost_lsn;
 pub use self::lifecycle::stored_history::{
-    ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
+    ReplicaSummary, StoredReplica, list_stored_replicas, list_tail_extents, read_catalog_position,
 };
 pub use self::load::admission::TenantLimits;
 use self::replica::Replica;
@@ -89,7 +87,6 @@ pub struct LogNode {
     /// Reports of page servers that the known catalog does not list as the timeline's consumer.
     deferred_reports: FxHashMap<(TimelineId, NodeId), Report>,
     sweep: Sweep,
-    offloader: Offloader,
 }
 
 impl LogNode {
@@ -221,7 +218,7 @@ impl LogNode {
             Completion::Read { task, result } => {
                 if let Some((read, plan)) = self.context.reads.finish_read(task) {
                     if result.is_err() && plan.has_tail() {
-                        self.offloader.record_failed_read(now);
+                        self.context.archiver.audits.add_suspect(plan.timeline);
                     }
                     self.update_reading_replica(read, |replica, context, read| {
                         replica.handle_read_result(context, read, &plan, result)
@@ -280,13 +277,21 @@ impl LogNode {
                     replica.finish_comparison(context, segment, outcome)
                 });
             }
-            Completion::Offload {
-                tail,
-                is_stored,
-                unreadable_indexes,
-            } => self.handle_offload_result(tail, is_stored, &unreadable_indexes),
+            Completion::Archive { task, outcome } => self.handle_archive_result(task, outcome),
+            Completion::SweepPartials {
+                timeline,
+                segment_size,
+                has_failed,
+            } => {
+                let sweeps = &mut self.context.archiver.sweeps;
+                sweeps.finish_sweep(now, (timeline, segment_size), has_failed);
+                self.maintain_sweeps();
+            }
+            Completion::Audit { timeline, is_found } => {
+                let audits = &mut self.context.archiver.audits;
+                audits.finish_audit(now, timeline, is_found)
+            }
             Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
-            Completion::ListTails(tails) => self.handle_tail_listing(tails),
             Completion::ProbeStore { is_writable } => {
                 self.context.store.finish_probe(now, is_writable)
             }

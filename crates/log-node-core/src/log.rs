@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use walbroker_catalog::TimelineSpec;
 use walbroker_core::protocol::Flushed;
-use walbroker_core::storage::WriteOperation;
+use walbroker_core::storage::{TailExtent, WriteOperation};
 use walbroker_core::timeouts::CACHE_DURATION;
 use walbroker_core::{Lsn, SegmentSize, TimelineId};
 
@@ -16,15 +16,18 @@ use super::disk_queue::{BatchNumber, Output};
 use super::log_versions::LogVersions;
 use super::replica_table::ReplicaIndex;
 use super::{Action, Event, ReadPart, ReadPlan, SessionId};
-use crate::lifecycle::metadata::TailExtent;
 use crate::streaming::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
 
 #[derive(Debug)]
 pub(super) struct Log {
     timeline: TimelineId,
     index: ReplicaIndex,
-    /// The first byte on the disk. Earlier bytes are in uploaded segments, or else in `extents`.
+    /// The bytes below it are in uploaded segments.
+    retained_lsn: Lsn,
+    /// The first byte on the disk. Those from `retained_lsn` on are offloaded, and lie in one segment.
     start_lsn: Lsn,
+    /// The offloaded bytes that an earlier release has stored in tail objects. All others are in
+    /// partial segments.
     extents: Vec<TailExtent>,
     flush_lsn: Lsn,
     /// What `flush_lsn` becomes when the batches before `batch` are durable.
@@ -49,17 +52,15 @@ impl Log {
         index: ReplicaIndex,
         spec: &TimelineSpec,
         stored_range: Option<Range<Lsn>>,
+        retained_lsn: Option<Lsn>,
         extents: Vec<TailExtent>,
     ) -> Self {
-        for extent in &extents {
-            context.tails.add_extent(extent);
-        }
-        context.tails.record_extent_count(spec.id, extents.len());
         let is_stored = stored_range.is_some();
         let range = stored_range.unwrap_or(spec.start_lsn..spec.start_lsn);
         Self {
             timeline: spec.id,
             index,
+            retained_lsn: retained_lsn.unwrap_or(range.start),
             start_lsn: range.start,
             extents,
             flush_lsn: range.end,
@@ -78,11 +79,20 @@ impl Log {
         self.start_lsn
     }
 
-    /// Returns the first byte that is in an extent or on the disk.
+    /// Returns the first byte that is offloaded or on the disk.
     pub(super) fn get_retained_lsn(&self) -> Lsn {
-        self.extents
-            .first()
-            .map_or(self.start_lsn, |extent| extent.range.start)
+        self.retained_lsn
+    }
+
+    pub(super) fn get_offloaded_range(&self) -> Range<Lsn> {
+        self.retained_lsn..self.start_lsn
+    }
+
+    /// Returns the offloaded bytes that follow the extents.
+    pub(super) fn find_partial_range(&self) -> Option<Range<Lsn>> {
+        let last_extent = self.extents.last();
+        let start_lsn = last_extent.map_or(self.retained_lsn, |extent| extent.range.end);
+        Some(start_lsn..self.start_lsn).filter(|range| !range.is_empty())
     }
 
     pub(super) fn get_flush_lsn(&self) -> Lsn {
@@ -201,21 +211,27 @@ impl Log {
         self.invalidate_suffix(lsn);
     }
 
+    /// Leaves the bytes below `lsn` to the uploaded segments.
     pub(super) fn discard_prefix(&mut self, context: &mut Context, lsn: Lsn) {
+        self.offload_prefix(context, lsn);
+        self.release_extents(context, lsn);
+    }
+
+    /// Leaves the disk's bytes below `lsn` to partial segments.
+    pub(super) fn offload_prefix(&mut self, context: &mut Context, lsn: Lsn) {
         let timeline = self.timeline;
         self.queue_write(context, WriteOperation::Trim { timeline, lsn });
         self.start_lsn = lsn;
         self.save_metadata(context);
     }
 
-    /// Replaces the log by an empty one at `lsn`.
-    pub(super) fn discard_all(&mut self, context: &mut Context, lsn: Lsn) {
+    /// Replaces the log by an empty one at `lsn`, which has offloaded the bytes from `retained_lsn` on.
+    pub(super) fn discard_all(&mut self, context: &mut Context, retained_lsn: Lsn, lsn: Lsn) {
         let timeline = self.timeline;
         self.queue_write(context, WriteOperation::Reset { timeline, lsn });
-        self.release_extents(context, Lsn(u64::MAX));
         self.invalidate_suffix(lsn);
         self.invalidate_cache(context);
-        self.start_lsn = lsn;
+        (self.retained_lsn, self.start_lsn, self.extents) = (retained_lsn, lsn, Vec::new());
         self.save_metadata(context);
     }
 
@@ -225,52 +241,20 @@ impl Log {
         if self.is_stored {
             self.queue_write(context, WriteOperation::Delete { timeline });
         }
-        self.release_extents(context, Lsn(u64::MAX));
     }
 
-    /// Frees the first bytes on the disk, which a tail object now holds.
-    pub(super) fn add_extent(&mut self, context: &mut Context, extent: TailExtent) {
-        let (timeline, lsn) = (self.timeline, extent.range.end);
-        context.tails.add_extent(&extent);
-        self.extents.push(extent);
-        context
-            .tails
-            .record_extent_count(timeline, self.extents.len());
-        self.discard_prefix(context, lsn);
-        self.record_when_durable(context, Event::Offloaded { timeline, lsn });
+    /// Forgets the extents in `range`, whose bytes are now in partial segments. The caller saves the metadata.
+    pub(super) fn drop_extents(&mut self, range: Range<Lsn>) {
+        self.extents
+            .retain(|extent| extent.range.start < range.start || range.end < extent.range.end);
+        self.extents.shrink_to_fit();
     }
 
-    /// Replaces the extents that make up the range of `copy`, unless they were released or merged
-    /// in the meantime.
-    pub(super) fn relocate_extent(&mut self, context: &mut Context, copy: TailExtent) {
-        let (timeline, lsn) = (self.timeline, copy.range.end);
-        let (Ok(first_index), Ok(last_index)) = (
-            self.extents
-                .binary_search_by_key(&copy.range.start, |extent| extent.range.start),
-            self.extents
-                .binary_search_by_key(&lsn, |extent| extent.range.end),
-        ) else {
-            return;
-        };
-        context.tails.add_extent(&copy);
-        self.save_metadata(context);
-        for original in self.extents.splice(first_index..=last_index, [copy]) {
-            context.release_extent(&original);
-        }
-        self.record_when_durable(context, Event::ExtentRelocated { timeline, lsn });
-    }
-
-    /// Drops the extents that end at or below `lsn`.
+    /// Reads the offloaded bytes from their segment from now on, if they end at or below `lsn`.
     pub(super) fn release_extents(&mut self, context: &mut Context, lsn: Lsn) {
-        let count = self
-            .extents
-            .partition_point(|extent| extent.range.end <= lsn);
-        if count > 0 {
+        if self.retained_lsn < self.start_lsn && self.start_lsn <= lsn {
+            (self.retained_lsn, self.extents) = (self.start_lsn, Vec::new());
             self.save_metadata(context);
-            self.extents
-                .drain(..count)
-                .for_each(|extent| context.release_extent(&extent));
-            self.extents.shrink_to_fit();
         }
     }
 
@@ -302,16 +286,21 @@ impl Log {
             parts.push(ReadPart::Segment(lsn..end_lsn));
             lsn = end_lsn;
         }
-        for extent in &self.extents {
-            let end_lsn = extent.range.end.min(range.end);
-            if extent.range.start <= lsn && lsn < end_lsn {
-                let get_offset = |lsn: Lsn| extent.offset + (lsn - extent.range.start);
-                parts.push(ReadPart::Tail(
-                    extent.tail,
-                    get_offset(lsn)..get_offset(end_lsn),
-                ));
-                lsn = end_lsn;
-            }
+        let offloaded_end_lsn = self.start_lsn.min(range.end);
+        let mut extents = self.extents.iter().peekable();
+        while lsn < offloaded_end_lsn {
+            while extents.next_if(|extent| extent.range.end <= lsn).is_some() {}
+            let part = match extents.peek() {
+                Some(extent) if extent.range.start <= lsn => ReadPart::Tail {
+                    tail: extent.tail,
+                    offset: extent.offset + (lsn - extent.range.start),
+                    range: lsn..extent.range.end.min(offloaded_end_lsn),
+                },
+                Some(extent) => ReadPart::Partial(lsn..extent.range.start.min(offloaded_end_lsn)),
+                None => ReadPart::Partial(lsn..offloaded_end_lsn),
+            };
+            lsn = part.get_range().end;
+            parts.push(part);
         }
         if lsn < range.end {
             parts.push(ReadPart::Disk(lsn..range.end));

@@ -31,11 +31,13 @@ pub struct LogNodeSettings {
     pub tail_recovery_timeout: Duration,
     /// How long one write may take before the node stops responding, so that its roles move.
     pub disk_stall_timeout: Duration,
+    /// How long after its last commit an idle timeline's incomplete segment is in the store.
+    pub archive_after: Duration,
     /// The limit on the log bytes of one timeline on the disk. At least two segments are allowed.
     pub timeline_retention_bytes: u64,
     /// The memory for recent appends, from which live streams and failovers are served.
     pub cache_bytes: u64,
-    /// The memory for each of: reads, fetches, uploads, tail offloads and appends behind a gap.
+    /// The memory for each of: reads, fetches, uploads, partial segments and appends behind a gap.
     pub transfer_bytes: u64,
     /// The limit on parallel uploads, each of which takes a connection.
     pub max_upload_count: usize,
@@ -53,6 +55,7 @@ impl Default for LogNodeSettings {
             upload_stall_timeout: DEFAULT_UPLOAD_STALL_TIMEOUT,
             tail_recovery_timeout: DEFAULT_TAIL_RECOVERY_TIMEOUT,
             disk_stall_timeout: DEFAULT_DISK_STALL_TIMEOUT,
+            archive_after: Duration::from_mins(5),
             timeline_retention_bytes: 64 << 30,
             cache_bytes: 32 << 20,
             transfer_bytes: 32 << 20,

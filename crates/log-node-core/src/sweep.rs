@@ -55,7 +55,7 @@ impl LogNode {
                 self.update_replica(timeline, Replica::run_scheduled_save);
             }
             self.trim_held_segments();
-            self.maintain_tails();
+            self.maintain_partial_segments();
             self.context.maintain_exclusions();
             self.send_heartbeats();
         }
@@ -91,6 +91,7 @@ impl LogNode {
         NodeStatistics {
             load,
             hibernating_count: self.hibernating.get_count() as u32,
+            overdue_archival_count: self.context.archiver.count_overdue_archivals(),
             retained_bytes: self.replicas.get_retained_bytes()
                 + self.hibernating.get_retained_bytes(),
             ..self.sweep.statistics

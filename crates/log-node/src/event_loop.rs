@@ -33,7 +33,7 @@ use crate::read_ahead::Prefetcher;
 use crate::removed_disk::{NodeRemoved, is_node_removed};
 use crate::retention::RetentionHooks;
 use crate::segment_scrubber::SegmentScrubber;
-use crate::startup::RecoveredNode;
+use crate::startup::{RecoveredNode, get_cache_directory};
 use crate::tasks::{ReadBatch, Storage};
 
 /// The limit on what one iteration reads of one session.
@@ -61,6 +61,7 @@ pub(crate) struct EventLoop {
     catalog_versions: watch::Receiver<Arc<Catalog>>,
     disk: Disk,
     storage: Storage,
+    cache_directory: std::path::PathBuf,
     tasks: JoinSet<Vec<Completion>>,
     read_batch: ReadBatch,
     prefetcher: Prefetcher,
@@ -102,7 +103,6 @@ impl EventLoop {
         } = identity;
         node.set_trusted_tenants(settings.trusted_tenants.clone().unwrap_or_default());
         node.set_tenant_limits(settings.tenant_rate_limit.clone().unwrap_or_default());
-        node.set_tail_seed(rand::random());
         node.set_memory_budget(context.transport.get_memory_budget().clone());
         let options = node.get_session_options();
         let reporter = Some(Reporter {
@@ -128,6 +128,7 @@ impl EventLoop {
                 Participant { cluster, reporter },
             )?
             .with_any_consumer_incarnation(),
+            cache_directory: get_cache_directory(settings),
             storage: Storage::new(
                 identity,
                 disk.reader.clone(),
@@ -394,12 +395,22 @@ impl EventLoop {
                 segment,
                 may_delegate,
             } => self.start_task(|storage| storage.compare_segment(plan, segment, may_delegate)),
-            Action::Offload { tail, plans } => {
-                self.start_task(|storage| storage.offload_tails(tail, plans))
+            Action::Archive { task, plan, mode } => {
+                self.start_task(|storage| storage.archive_range(task, plan, mode))
             }
-            Action::ListTails => self.start_task(Storage::list_tails),
+            Action::SweepPartials {
+                timeline,
+                segment_size,
+            } => self.start_task(|storage| storage.sweep_partials(timeline, segment_size)),
+            Action::Audit(plan) => self.start_task(|storage| storage.audit_range(plan)),
             Action::ProbeStore => self.start_task(Storage::probe_store),
-            Action::DeleteTail(tail) => drop(tokio::spawn(self.storage.clone().delete_tail(tail))),
+            Action::DeleteTails => {
+                tokio::spawn(
+                    self.storage
+                        .clone()
+                        .delete_tails(self.cache_directory.clone()),
+                );
+            }
             Action::ExcludeNodes(nodes) => self.start_task(|storage| storage.exclude_nodes(nodes)),
             Action::AdmitNode(generation) => {
                 self.start_task(|storage| storage.admit_node(generation))

@@ -15,7 +15,7 @@ type Gauge = prometheus_client::metrics::gauge::Gauge<f64, AtomicU64>;
 type GaugeDefinition = (&'static str, &'static str, fn(&NodeStatistics) -> f64);
 
 const UNVERIFIED_GAUGE: &str = "unverified_replicas";
-const GAUGES: [GaugeDefinition; 11] = [
+const GAUGES: [GaugeDefinition; 12] = [
     ("replicas", "Replicas on the node", |statistics| {
         statistics.load.timeline_count.into()
     }),
@@ -61,6 +61,11 @@ const GAUGES: [GaugeDefinition; 11] = [
         "retained_bytes",
         "Untrimmed log bytes on the disk",
         |statistics| statistics.retained_bytes as f64,
+    ),
+    (
+        "overdue_archivals",
+        "Idle replicas whose last bytes are late for the store",
+        |statistics| statistics.overdue_archival_count as f64,
     ),
     (
         "max_upload_wait_seconds",
@@ -128,7 +133,7 @@ impl Metrics {
             offloads: add_metric(
                 registry,
                 "offloads",
-                "Times that a replica offloaded its tail",
+                "Times that a replica freed bytes of a segment before it could be trimmed",
             ),
             tail_recoveries: add_metric(
                 registry,

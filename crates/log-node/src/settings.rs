@@ -75,6 +75,9 @@ pub struct LogNodeSettings {
     /// How long a replica must be without a client's request before it hibernates
     #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_HIBERNATION_DELAY.into())]
     pub hibernation_delay: Duration,
+    /// How long after its last commit the incomplete segment of an idle timeline is in the store
+    #[arg(long, value_name = "DURATION", default_value_t = CoreSettings::default().archive_after.into())]
+    pub archive_after: Duration,
     /// How long another log node may be dead before the fleet replaces its replicas
     #[arg(long, value_name = "DURATION", default_value_t = ReplacementSettings::default().timeout.into(), value_parser = parse_replacement_timeout)]
     pub replacement_timeout: Duration,
@@ -100,6 +103,7 @@ impl LogNodeSettings {
             tail_recovery_timeout: *self.tail_recovery_timeout,
             disk_stall_timeout: *self.disk_stall_timeout,
             hibernation_delay: Some(*self.hibernation_delay),
+            archive_after: *self.archive_after,
             timeline_retention_bytes: self.timeline_retention.as_u64(),
             max_upload_count: (defaults.max_upload_count)
                 .min(get_max_request_count().div_ceil(REQUESTS_PER_UPLOAD)),

@@ -12,14 +12,13 @@ use walbroker_catalog::registration::DiskState;
 use walbroker_client::internal::Clock;
 use walbroker_core::{ClusterId, Generation};
 use walbroker_log_node_core::{
-    DiskVerification, LogNode, NodeIdentity, Startup, TailSubstitution, read_catalog_position,
+    DiskVerification, LogNode, NodeIdentity, Startup, list_tail_extents, read_catalog_position,
 };
 use walbroker_log_store::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
 };
 use walbroker_remote_store::{
-    CatalogClient, DetachedFiles, HistoryFile, RemoteStore, read_tail_substitution,
-    retry_transient, write_initial_extents,
+    CatalogClient, DetachedFiles, HistoryFile, RemoteStore, TailExtents, retry_transient,
 };
 use walbroker_service::{CatalogOpener, LocalHistory, NodeServer, ServiceContext, StoreGuard};
 
@@ -193,21 +192,15 @@ pub(crate) async fn recover_node(
             "the file system has less space than disk_budget, and limits the log instead"
         );
     }
-    let mut stored = recovery.state;
     // A node with a full disk must start, and the recovery below reports malformed metadata.
-    if let Ok(extents) = TailSubstitution::from_extents(&stored)
-        && let Err(error) = write_initial_extents(&get_cache_directory(settings), &extents)
+    if let Ok(extents) = list_tail_extents(&recovery.state)
+        && let Err(error) = TailExtents::write_initial(&get_cache_directory(settings), extents)
     {
         tracing::warn!(%error, "cannot record the extents of data_directory");
     }
-    if inputs.is_store_recovered {
-        read_tail_substitution::<TailSubstitution>(&get_cache_directory(settings))
-            .context("repeat --recover-store on this node")?
-            .replace_extents(&mut stored)?;
-    }
     let startup = Startup {
         identity,
-        stored,
+        stored: recovery.state,
         verification,
         disk_usage,
     };

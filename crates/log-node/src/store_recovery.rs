@@ -1,7 +1,6 @@
 //! Gives a store that was restored from a backup everything that one stopped node's disk holds.
 
 mod generation;
-mod tails;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,11 +10,12 @@ use std::path::Path;
 use anyhow::Context;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::spawn_blocking;
 use walbroker_catalog::Catalog;
+use walbroker_core::partial_segments::list_gaps;
 use walbroker_core::progress::NodeRole;
-use walbroker_core::storage::{StoredState, TailId};
+use walbroker_core::storage::StoredState;
 use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_node_core::{
     ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
@@ -24,15 +24,15 @@ use walbroker_log_store::LogReader;
 use walbroker_remote_store::keys::format_segment_prefix;
 use walbroker_remote_store::{
     CreateOutcome, DetachedFile, DetachedFiles, HistoryFile, RemoteStore, StoreError, StoredObject,
-    read_cached_catalog, read_initial_extents, request_full_sweep, retry_transient,
-    write_cached_catalog, write_incomplete_timelines, write_tail_substitution,
+    TailExtents, read_cached_catalog, request_full_sweep, retry_transient, write_cached_catalog,
+    write_incomplete_timelines,
 };
 
 use crate::LogNodeSettings;
 use crate::startup::{get_cache_directory, get_catalog_scope, open_existing_disk};
 
 const MAX_PARALLEL_TIMELINES: usize = 16;
-/// For one timeline's segments, the node's tail objects, or the peers' summaries.
+/// For one timeline's segments, or the peers' summaries.
 const MAX_PARALLEL_REQUESTS: usize = 8;
 /// Each holds one segment in memory.
 const MAX_PARALLEL_UPLOADS: usize = 16;
@@ -81,7 +81,7 @@ impl StoreRecovery {
     }
 }
 
-/// Adds the node's catalog and complete segments to the store, and then lets the node accept that
+/// Adds the node's catalog and segments to the store, and then lets the node accept that
 /// store. It deletes nothing, and may be repeated.
 pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRecovery> {
     let (node, directory) = (settings.fleet.id, settings.data_directory.display());
@@ -113,27 +113,18 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     {
         disk.store.mark_damaged()?;
     }
-    let (substitution, tails) = tails::inspect_tails(
-        &store,
-        node,
-        &disk.recovery.state,
-        read_initial_extents(&cache_directory),
-    )
-    .await?;
-    substitution.replace_extents(&mut disk.recovery.state)?;
-    write_tail_substitution(&cache_directory, &substitution)?;
     let detached = DetachedFiles::open(&settings.data_directory)?;
     let (replicas, detached_summaries) =
         exchange_summaries(&store, node, &catalog, &disk.recovery.state, &detached).await?;
+    let mut own_extents = TailExtents::read_initial(&cache_directory, node);
+    for replica in &replicas {
+        own_extents.add_extents(replica.spec.id, node, replica.extents.clone());
+    }
     let uploader = Uploader {
         node,
         accepts_unproven_segments: settings.accept_uncompared_segments,
-        released_extents: tails::ReleasedExtents::new(
-            node,
-            read_initial_extents(&cache_directory),
-            &tails,
-        ),
-        tails,
+        own_extents,
+        tail_extents: OnceCell::new(),
         store,
         reader: disk.store.create_reader(),
         upload_permits: Semaphore::new(MAX_PARALLEL_UPLOADS),
@@ -264,9 +255,9 @@ struct Uploader {
     node: NodeId,
     store: RemoteStore,
     reader: LogReader,
-    /// The node's tail objects that the store still has.
-    tails: BTreeSet<TailId>,
-    released_extents: tails::ReleasedExtents,
+    /// What this disk knows of its tail objects, which may have no index.
+    own_extents: TailExtents,
+    tail_extents: OnceCell<TailExtents>,
     upload_permits: Semaphore,
     accepts_unproven_segments: bool,
 }
@@ -369,48 +360,56 @@ impl Uploader {
     ) -> anyhow::Result<SegmentOutcome> {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
         let range = segment_size.get_range(index);
-        let gaps = replica.find_gaps(range.clone(), &self.tails);
+        let gaps = replica.find_gaps(&range);
         let is_committed = range.end <= replica.committed_range.end;
         let is_proven = is_committed && range.end <= replica.compared_lsn;
         // A peer proves no commit in a term that it has pruned, so such bytes may be the committed ones.
-        let has_segment = replica.has_segment(&range, &self.tails)
-            && (is_committed || replica.may_be_committed(range.end));
-        let has_released_prefix = replica.extents.is_empty()
-            && (range.start + 1..range.end).contains(&replica.committed_range.start);
+        let has_segment_end = replica.has_segment_end(&range)
+            && (is_committed || (!gaps.is_empty() && replica.may_be_committed(range.end)));
         let check = async || {
             self.store
                 .check_segment(timeline, segment_size, index)
                 .await
         };
-        // What the outcome is if this disk cannot supply the segment.
-        let mut fallback = SegmentOutcome::Skipped(gaps.clone());
-        if gaps.is_empty() && !is_committed {
-            return Ok(fallback);
+        let mut is_unprotected = false;
+        if gaps.is_empty() && !is_committed && replica.find_needed_range(&range).is_empty() {
+            return Ok(SegmentOutcome::Skipped(Vec::new()));
         } else if gaps.is_empty() && is_proven {
             if check().await.is_ok() {
-                return Ok(fallback);
+                return Ok(SegmentOutcome::Skipped(Vec::new()));
             }
         } else {
             match has_intact_object(&self.store, listing, check).await {
                 Ok(true) => return Ok(SegmentOutcome::Skipped(Vec::new())),
                 Ok(false) => {}
-                Err(StoreError::MissingChecksums { .. }) if is_proven => {
-                    fallback = SegmentOutcome::Unprotected
-                }
+                Err(StoreError::MissingChecksums { .. }) if is_proven => is_unprotected = true,
                 Err(StoreError::MissingChecksums { .. }) => return Ok(SegmentOutcome::Unprotected),
                 Err(error) => return Err(error.into()),
             }
-            if !(gaps.is_empty() || has_segment || (is_committed && has_released_prefix)) {
-                return Ok(fallback);
-            }
         }
         let _permit = self.upload_permits.acquire().await?;
-        let Some(data) = self.read_segment(replica, range).await? else {
-            return Ok(fallback);
-        };
+        let gaps = self.find_lost_ranges(replica, &range, gaps).await?;
+        let has_prefix = gaps
+            .iter()
+            .all(|gap| gap.start >= replica.committed_range.start);
+        if !(has_segment_end && has_prefix) {
+            if is_unprotected {
+                return Ok(SegmentOutcome::Unprotected);
+            }
+            self.store_needed_range(replica, &range).await?;
+            // The replicas read such a segment only from its own object.
+            let is_lost = replica.is_trimmed(&range);
+            return Ok(SegmentOutcome::Skipped(if is_lost {
+                vec![range]
+            } else {
+                gaps
+            }));
+        }
         if !is_proven && !self.accepts_unproven_segments {
+            self.store_needed_range(replica, &range).await?;
             return Ok(SegmentOutcome::Unproven);
         }
+        let data = self.read_segment(replica, range).await?;
         match retry_transient(|| self.store.upload_segment(timeline, index, data.clone())).await {
             Err(error @ StoreError::Mismatch { .. }) => anyhow::bail!(
                 "{error}. This disk has the committed bytes: delete that object, and repeat the recovery"
@@ -419,41 +418,70 @@ impl Uploader {
         }
     }
 
-    /// Returns `None` if the disk starts within `range`, and no tail object holds the earlier bytes.
+    /// Returns the parts of `gaps` in the segment `range` that the store lacks too. It first converts
+    /// the tail objects of that segment, which a backup from before their conversion has.
+    async fn find_lost_ranges(
+        &self,
+        replica: &StoredReplica,
+        range: &Range<Lsn>,
+        gaps: Vec<Range<Lsn>>,
+    ) -> Result<Vec<Range<Lsn>>, StoreError> {
+        let (store, spec, mut lost_ranges) = (&self.store, &replica.spec, Vec::new());
+        if !gaps.is_empty() {
+            let load = || retry_transient(|| store.load_tail_extents(self.own_extents.clone()));
+            let extents = self.tail_extents.get_or_try_init(load).await?;
+            retry_transient(|| store.convert_tail_extents(extents, spec, range.clone())).await?;
+        }
+        let partials = store.get_partials(spec.id, spec.segment_size);
+        for gap in gaps {
+            // One wrong answer of the store does not make a range lost.
+            for gap in retry_transient(|| list_gaps(&partials, gap.clone())).await? {
+                lost_ranges.extend(retry_transient(|| list_gaps(&partials, gap.clone())).await?);
+            }
+        }
+        Ok(lost_ranges)
+    }
+
+    /// Stores the bytes of the segment `range` for which a peer relies on partial segments.
+    async fn store_needed_range(
+        &self,
+        replica: &StoredReplica,
+        range: &Range<Lsn>,
+    ) -> anyhow::Result<()> {
+        let (spec, range) = (&replica.spec, replica.find_needed_range(range));
+        if !range.is_empty() {
+            let data = self.read_disk_range(spec.id, range.clone()).await?;
+            let partials = self.store.get_partials(spec.id, spec.segment_size);
+            retry_transient(|| partials.store_range(range.start, data.clone())).await?;
+        }
+        Ok(())
+    }
+
     async fn read_segment(
         &self,
         replica: &StoredReplica,
         range: Range<Lsn>,
-    ) -> anyhow::Result<Option<Bytes>> {
-        let (reader, timeline) = (self.reader.clone(), replica.spec.id);
-        let disk_range = range.start.max(replica.committed_range.start)..range.end;
-        let (prefix, mut parts) = (range.start..disk_range.start, Vec::new());
-        if replica.extents.is_empty() && !prefix.is_empty() {
-            match self
-                .released_extents
-                .read_range(&self.store, timeline, prefix)
-                .await?
-            {
-                Some(prefix_parts) => parts = prefix_parts,
-                None => return Ok(None),
-            }
+    ) -> anyhow::Result<Bytes> {
+        let (spec, disk_lsn) = (
+            &replica.spec,
+            range.start.max(replica.committed_range.start),
+        );
+        let suffix = self.read_disk_range(spec.id, disk_lsn..range.end).await?;
+        if disk_lsn == range.start {
+            return Ok(suffix);
         }
-        for (extent, tail, offset) in replica
-            .extents
-            .iter()
-            .filter(|(extent, ..)| range.contains(&extent.start))
-        {
-            let offsets = *offset..offset + (extent.end - extent.start);
-            parts.push(
-                retry_transient(|| {
-                    self.store
-                        .read_tail_range(self.node, *tail, offsets.clone())
-                })
-                .await?,
-            );
-        }
-        parts.push(spawn_blocking(move || reader.read_range(timeline, disk_range)).await??);
-        Ok(Some(parts.concat().into()))
+        let partials = self.store.get_partials(spec.id, spec.segment_size);
+        let prefix = retry_transient(|| partials.read_range(range.start..disk_lsn)).await?;
+        Ok([prefix, suffix].concat().into())
+    }
+
+    async fn read_disk_range(
+        &self,
+        timeline: TimelineId,
+        range: Range<Lsn>,
+    ) -> anyhow::Result<Bytes> {
+        let reader = self.reader.clone();
+        Ok(spawn_blocking(move || reader.read_range(timeline, range)).await??)
     }
 }
 

@@ -1,9 +1,9 @@
-//! Reads, uploads and tail objects: the actions that wait for the disk or the object store.
+//! Reads, uploads and admissions: the actions that wait for the disk or the object store.
 
 mod detached;
+mod partials;
 mod segments;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -12,7 +12,6 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
 use walbroker_catalog::{AdmissionChange, Catalog, Change};
-use walbroker_core::storage::{DeletionIntent, TailId};
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
 use walbroker_log_node_core::{Completion, NodeIdentity, ReadPart, ReadPlan, TaskId};
 use walbroker_log_store::LogReader;
@@ -20,11 +19,10 @@ use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, DetachedFiles, RemoteStore, StoreError};
 use walbroker_service::ObjectVerifier;
 
-use crate::peer_reader::{PeerReader, read_from_peers};
+use crate::peer_reader::PeerReader;
 use crate::read_ahead::PrefetchedBlocks;
 
 const MAX_DISK_READ_COUNT: usize = 4;
-const MAX_TAIL_DELETION_COUNT: usize = 16;
 const MAX_PARALLEL_PART_COUNT: usize = 16;
 /// A batch's reads run one after another, so these limits bound the delay of its first result.
 const MAX_BATCH_READ_COUNT: usize = 32;
@@ -60,7 +58,6 @@ impl ReadBatch {
 #[derive(Clone)]
 pub(crate) struct Storage {
     node: NodeId,
-    generation: Generation,
     reader: LogReader,
     detached: Arc<DetachedFiles>,
     remote: RemoteStore,
@@ -69,11 +66,6 @@ pub(crate) struct Storage {
     peers: Arc<Mutex<PeerReader>>,
     disk_reads: Arc<Semaphore>,
     comparison_bytes: Arc<Semaphore>,
-    tail_deletions: Arc<Semaphore>,
-    /// Keeps each listing from queueing the waiting deletions again.
-    deleting_tails: Arc<Mutex<BTreeSet<TailId>>>,
-    /// The tail objects of which a read has failed its checksum.
-    corrupt_tails: Arc<Mutex<BTreeSet<TailId>>>,
 }
 
 impl Storage {
@@ -89,16 +81,12 @@ impl Storage {
             verifier,
             peers: Arc::new(PeerReader::new(identity, catalog.clone(), transport).into()),
             node: identity.node,
-            generation: identity.incarnation.generation,
             reader,
             detached,
             remote: catalog.get_store().clone(),
             catalog,
             disk_reads: Arc::new(Semaphore::new(MAX_DISK_READ_COUNT)),
             comparison_bytes: Arc::new(Semaphore::new(segments::MAX_COMPARISON_BYTES as usize)),
-            tail_deletions: Arc::new(Semaphore::new(MAX_TAIL_DELETION_COUNT)),
-            deleting_tails: Arc::default(),
-            corrupt_tails: Arc::default(),
         }
     }
 
@@ -147,95 +135,6 @@ impl Storage {
         (tokio::task::spawn_blocking(|| completions.collect()).await).unwrap_or_default()
     }
 
-    pub(crate) async fn offload_tails(self, tail: TailId, plans: Vec<ReadPlan>) -> Completion {
-        let mut unreadable_indexes = Vec::new();
-        let offload = async {
-            let mut index = Vec::from_iter(
-                plans
-                    .iter()
-                    .map(|plan| (Some(plan.timeline), plan.range.clone())),
-            );
-            let data = self.read_extents(plans, &mut unreadable_indexes).await?;
-            for &plan_index in &unreadable_indexes {
-                index[plan_index].0 = None;
-            }
-            let put = self.remote.put_tail(self.node, tail, data, index);
-            let (object, counter_check) = tokio::join!(put, self.verifier.check_last_counter());
-            let object = counter_check.and(object)?;
-            anyhow::Ok(self.verifier.confirm_upload(&object.key).await?)
-        };
-        let is_stored = (offload.await)
-            .inspect_err(|error| tracing::warn!(%error, "tail offload failed"))
-            .is_ok();
-        Completion::Offload {
-            tail,
-            is_stored,
-            unreadable_indexes,
-        }
-    }
-
-    /// Concatenates `plans`, with zeros for an offloaded range that no replica can supply. That
-    /// range would otherwise prevent the repair of all others in its object.
-    async fn read_extents(
-        &self,
-        plans: Vec<ReadPlan>,
-        unreadable_indexes: &mut Vec<usize>,
-    ) -> anyhow::Result<Bytes> {
-        let reads = Vec::from_iter(
-            plans
-                .iter()
-                .map(|plan| self.read_or_fetch_range(plan.clone())),
-        );
-        let mut results = stream::iter(reads)
-            .buffered(MAX_PARALLEL_PART_COUNT)
-            .enumerate();
-        let mut data =
-            Vec::with_capacity(plans.iter().map(ReadPlan::get_byte_count).sum::<u64>() as usize);
-        while let Some((index, result)) = results.next().await {
-            let plan = &plans[index];
-            match result {
-                Err(error) if plan.has_tail() && unreadable_indexes.len() + 1 < plans.len() => {
-                    tracing::warn!(timeline = %plan.timeline, %error, "cannot copy an extent");
-                    unreadable_indexes.push(index);
-                    data.resize(data.len() + plan.get_byte_count() as usize, 0);
-                }
-                result => data.extend_from_slice(&result?),
-            }
-        }
-        Ok(data.into())
-    }
-
-    pub(crate) async fn list_tails(self) -> Completion {
-        let mut listing = (self.remote.delete_fulfilled_intents(self.node).await)
-            .inspect_err(|error| tracing::warn!(%error, "tail listing failed"))
-            .ok();
-        if let Some(listing) = &mut listing {
-            (self.corrupt_tails.lock().await)
-                .retain(|tail| listing.payload_sizes.remove(tail).is_some());
-        }
-        Completion::ListTails(listing)
-    }
-
-    pub(crate) async fn delete_tail(self, tail: TailId) {
-        if self.detached.has_tail(tail) || !self.deleting_tails.lock().await.insert(tail) {
-            return;
-        }
-        let _permit = self.tail_deletions.acquire().await;
-        let intent = DeletionIntent {
-            tail,
-            generation: self.generation,
-        };
-        let deletion = async {
-            // The recovery of a restored bucket may need the object, also for another node.
-            self.verifier.require_last_counter().await?;
-            self.catalog.delete_tail(self.node, intent).await
-        };
-        if let Err(error) = deletion.await {
-            tracing::warn!(%error, "tail deletion failed");
-        }
-        self.deleting_tails.lock().await.remove(&tail);
-    }
-
     pub(crate) async fn probe_store(self) -> Completion {
         Completion::ProbeStore {
             is_writable: self.remote.probe_segments(self.node).await.is_ok(),
@@ -282,20 +181,18 @@ impl Storage {
         Completion::ChangeAdmission
     }
 
-    /// Fetches the range from a peer if it is in a tail object that cannot be read.
+    /// Fetches from a peer the offloaded bytes that cannot be read.
     async fn read_or_fetch_range(&self, plan: ReadPlan) -> anyhow::Result<Bytes> {
-        match self.execute_plan(plan.clone()).await {
-            Err(error) if plan.has_tail() => {
-                let Some(reader) = self.peers.lock().await.get_reader() else {
-                    return Err(error);
-                };
-                let catalog = self.catalog.get_catalog();
-                read_from_peers(&reader, &catalog, self.node, plan.timeline, plan.range)
-                    .await
-                    .map_err(|peer_error| anyhow::anyhow!("{error}; from peers: {peer_error}"))
+        let reads = plan.parts.iter().map(|part| async {
+            match self.read_part(&plan, part.clone()).await {
+                Err(error) if part.is_offloaded() => {
+                    self.fetch_offloaded_range(&plan, part.get_range(), error)
+                        .await
+                }
+                result => result,
             }
-            result => result,
-        }
+        });
+        concatenate_reads(reads.collect()).await
     }
 
     async fn execute_plan(&self, plan: ReadPlan) -> anyhow::Result<Bytes> {
@@ -318,12 +215,19 @@ impl Storage {
                     .read_segment_range(timeline, plan.segment_size, range);
                 self.remote.run_confirmed(read).await?
             }
-            ReadPart::Tail(tail, range) => {
-                let result = self.remote.read_tail_range(self.node, tail, range).await;
-                if let Err(StoreError::Corrupt { .. }) = result {
-                    self.corrupt_tails.lock().await.insert(tail);
+            ReadPart::Partial(range) => self.read_partial_range(plan, range).await?,
+            ReadPart::Tail {
+                tail,
+                offset,
+                range,
+            } => {
+                let offsets = offset..offset + (range.end - range.start);
+                match self.remote.read_tail_range(self.node, tail, offsets).await {
+                    Err(StoreError::NotFound { .. } | StoreError::Corrupt { .. }) => {
+                        self.read_partial_range(plan, range).await?
+                    }
+                    result => result?,
                 }
-                result?
             }
             ReadPart::Disk(range) => {
                 let (_permit, reader) = (self.disk_reads.acquire().await?, self.reader.clone());

@@ -95,6 +95,8 @@ impl Samples {
                 partner: NodeId(node as u32),
             }),
             is_empty_after_loss: self.get_flag(1),
+            partial_start_lsn: Lsn(claim),
+            partial_end_lsn: Lsn(counter),
             opened_term: Term(self.numbers[0]),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }

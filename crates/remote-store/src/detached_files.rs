@@ -141,12 +141,6 @@ impl DetachedFiles {
         .sum()
     }
 
-    /// Returns whether a detached segment begins in `tail`.
-    pub fn has_tail(&self, tail: TailId) -> bool {
-        (self.files.lock().values())
-            .any(|file| file.segments.tail_parts.iter().any(|part| part.0 == tail))
-    }
-
     /// Returns the bytes of `segment`, whose offloaded part it reads from the tail objects of `node`.
     pub async fn read_segment(
         &self,
@@ -172,11 +166,10 @@ impl DetachedFiles {
         let reads = (segments.tail_parts.iter())
             .map(|(tail, offsets)| store.read_tail_range(node, *tail, offsets.clone()));
         let prefix = match futures::future::try_join_all(reads).await {
-            // The remaining bytes can still be compared with the stored segment.
+            // The node deletes a tail object once the store has its bytes elsewhere.
             Err(StoreError::NotFound { .. } | StoreError::Corrupt { .. }) => {
-                store
-                    .read_segment_range(segments.timeline, segments.segment_size, range)
-                    .await?
+                let partials = store.get_partials(segments.timeline, segments.segment_size);
+                partials.read_range(range).await?
             }
             parts => {
                 let get_offset = |lsn: Lsn| (lsn - segments.range.start) as usize;
@@ -191,5 +184,80 @@ impl DetachedFiles {
             self.directory
                 .join(format!("{:016x}.{extension}", file.number))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::Generation;
+
+    use super::*;
+    use crate::blocks::encode_blocks;
+    use crate::keys::format_tail_key;
+    use crate::{StoreSettings, initialize_cluster};
+
+    #[tokio::test]
+    async fn segment_that_begins_in_a_tail_object_is_complete_before_and_after_its_deletion() {
+        let [store_directory, directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let store = RemoteStore::open(&StoreSettings::from_directory(&store_directory)).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let data = Bytes::from_iter((0..2048).map(|_| rand::random::<u8>()));
+        let (node, timeline, size) = (
+            NodeId(1),
+            TimelineId::from(1),
+            SegmentSize::try_from(1024).unwrap(),
+        );
+        let tail = TailId {
+            generation: Generation(1),
+            boot_count: 1,
+            sequence: 1,
+        };
+        let key = format_tail_key(node, tail);
+        let object = encode_blocks(&key, &[&[0; 50], &data[..100]].concat());
+        store.create_object(&key, object.into()).await.unwrap();
+        // The fields of `DetachedFile`, as version 0.5.0 has written them.
+        let index = (
+            (0u64, timeline, size, Lsn(1024)..Lsn(3072)),
+            (vec![(tail, 50u64..150)], Lsn(1124), Lsn(3072), Lsn(3072)),
+            (TermHistory::default(), CatalogVersion(0)),
+        );
+        let path = directory.path().join("detached/0000000000000000");
+        fs::create_dir(path.parent().unwrap()).unwrap();
+        fs::write(
+            path.with_extension("index"),
+            INDEX_ENVELOPE.encode_value(&index),
+        )
+        .unwrap();
+        fs::write(
+            path.with_extension("data"),
+            DATA_ENVELOPE.encode_value(&&data[100..]),
+        )
+        .unwrap();
+        fs::write(directory.path().join("detached/1.data"), "interrupted").unwrap();
+        let files = DetachedFiles::open(directory.path()).unwrap();
+        assert_eq!(files.get_byte_count(), 1948);
+        let file = &files.list_files()[0];
+        let read_segment = |index| files.read_segment(&store, node, file, SegmentIndex(index));
+        assert_eq!(read_segment(1).await.unwrap(), data[..1024]);
+        assert_eq!(read_segment(2).await.unwrap(), data[1024..]);
+
+        store.send_delete(&key).await.unwrap();
+        assert!(read_segment(1).await.is_err());
+        let partials = store.get_partials(timeline, size);
+        partials
+            .store_range(Lsn(1024), data.slice(..200))
+            .await
+            .unwrap();
+        assert_eq!(read_segment(1).await.unwrap(), data[..1024]);
+        store
+            .upload_segment(timeline, SegmentIndex(1), data.slice(..1024))
+            .await
+            .unwrap();
+        walbroker_core::partial_segments::sweep_partials(&partials)
+            .await
+            .unwrap();
+        assert_eq!(read_segment(1).await.unwrap(), data[..1024]);
+        files.remove_file(file).unwrap();
+        assert_eq!(fs::read_dir(&files.directory).unwrap().count(), 0);
     }
 }

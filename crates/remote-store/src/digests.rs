@@ -8,7 +8,7 @@ use crate::store::ObjectPart;
 use crate::{RemoteStore, StoreError};
 
 /// Every kind of object but a segment ends in a checksum of this size.
-const TRAILER_BYTES: u64 = size_of::<u64>() as u64;
+pub(crate) const TRAILER_BYTES: u64 = size_of::<u64>() as u64;
 
 /// Names an object and its content.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -86,7 +86,7 @@ fn is_abandoned_staging_file(entry: &walkdir::DirEntry) -> bool {
 }
 
 /// Lists the objects below `prefix` in the store at `directory`. `object_store` omits a file whose
-/// `stat` fails, and a restarting replica discards its log if a tail object is not listed.
+/// `stat` fails.
 pub(crate) fn list_files(directory: &Path, prefix: &str) -> Result<Vec<StoredObject>, StoreError> {
     let (path, mut objects) = (directory.join(prefix), Vec::new());
     for entry in WalkDir::new(&path).follow_links(true) {

@@ -1,7 +1,9 @@
 //! The key layout of the object store. Keys hold only numbers and ids, never users' text.
 
-use walbroker_core::storage::{DeletionIntent, TailId};
-use walbroker_core::{CatalogVersion, NodeId, SegmentIndex, TimelineId};
+use std::ops::Range;
+
+use walbroker_core::storage::TailId;
+use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
 
 /// The prefix of the catalog's batches and snapshots.
 pub const CATALOG_PREFIX: &str = "catalog/";
@@ -13,9 +15,9 @@ pub(crate) const IDENTITY_PREFIX: &str = "catalog/identity/";
 pub(crate) const MARKS_PREFIX: &str = "marks/";
 /// The prefix of the objects that test the store.
 pub const PROBES_PREFIX: &str = "probes/";
-/// The prefix of complete segments.
+/// The prefix of complete and partial segments.
 pub const SEGMENTS_PREFIX: &str = "segments/";
-/// The prefix of offloaded incomplete segments.
+/// The prefix of the tail objects of version 0.5.0 and earlier.
 pub const TAILS_PREFIX: &str = "tails/";
 /// The prefix of the log nodes' commit times.
 pub const TIMES_PREFIX: &str = "times/";
@@ -61,13 +63,32 @@ pub fn parse_segment_key(key: &str) -> Option<(TimelineId, SegmentIndex)> {
     Some((timeline.parse().ok()?, index.parse().ok()?))
 }
 
+/// Returns the prefix of the partial segments of `timeline`. It is a path component, so that it can be listed.
+pub fn format_partial_prefix(timeline: TimelineId) -> String {
+    format_segment_prefix(timeline) + "partial/"
+}
+
+/// Returns the key of a partial segment. It ends in the format version, because a ranged read would
+/// not see a header.
+pub fn format_partial_key(timeline: TimelineId, range: &Range<Lsn>) -> String {
+    let prefix = format_partial_prefix(timeline);
+    format!("{prefix}{:020}-{:020}.v1", range.start.0, range.end.0)
+}
+
+/// Inverts [`format_partial_key`].
+pub fn parse_partial_key(key: &str) -> Option<(TimelineId, Range<Lsn>)> {
+    let (timeline, name) = key.strip_prefix(SEGMENTS_PREFIX)?.split_once("/partial/")?;
+    let (start, end) = name.strip_suffix(".v1")?.split_once('-')?;
+    let range = Lsn(start.parse().ok()?)..Lsn(end.parse().ok()?);
+    Some((timeline.parse().ok()?, range))
+}
+
 /// Returns the prefix of all tail objects of `node`.
 pub fn format_tail_prefix(node: NodeId) -> String {
     format!("{TAILS_PREFIX}{node}/")
 }
 
-/// Returns the key of a tail object. It ends in the format version, because a ranged read would
-/// not see a header.
+/// Returns the key of a tail object.
 pub fn format_tail_key(node: NodeId, id: TailId) -> String {
     format_tail_prefix(node) + &format_tail_name(id)
 }
@@ -76,25 +97,6 @@ pub fn format_tail_key(node: NodeId, id: TailId) -> String {
 pub fn parse_tail_key(key: &str) -> Option<(NodeId, TailId)> {
     let (node, name) = key.strip_prefix(TAILS_PREFIX)?.split_once('/')?;
     Some((node.parse().ok()?, parse_tail_name(name)?))
-}
-
-pub(crate) fn format_intent_prefix(node: NodeId) -> String {
-    format_tail_prefix(node) + "deletions/"
-}
-
-pub(crate) fn format_intent_key(node: NodeId, intent: DeletionIntent) -> String {
-    let (prefix, name) = (format_intent_prefix(node), format_tail_name(intent.tail));
-    format!("{prefix}{}_{name}", intent.generation)
-}
-
-pub(crate) fn parse_intent_key(node: NodeId, key: &str) -> Option<DeletionIntent> {
-    let (generation, name) = key
-        .strip_prefix(&format_intent_prefix(node))?
-        .split_once('_')?;
-    Some(DeletionIntent {
-        tail: parse_tail_name(name)?,
-        generation: generation.parse().ok()?,
-    })
 }
 
 fn format_tail_name(id: TailId) -> String {

@@ -38,6 +38,7 @@ cfg_if::cfg_if! {
     if #[cfg(feature = "store")] {
         mod absence;
         mod adoption;
+        mod blocks;
         pub mod checkpoints;
         mod connections;
         #[cfg(test)]
@@ -55,6 +56,7 @@ cfg_if::cfg_if! {
         #[cfg(test)]
         mod mock_store;
         mod object_checks;
+        mod partials;
         mod pending_uploads;
         mod permissions;
         mod probes;
@@ -68,8 +70,6 @@ cfg_if::cfg_if! {
         mod store;
         mod store_times;
         mod suspension;
-        mod tail_deletion;
-        mod tail_index;
         mod tails;
         mod time_windows;
         mod upload_checksums;
@@ -82,6 +82,7 @@ cfg_if::cfg_if! {
         pub use digests::ObjectReference;
         pub use history_file::HistoryFile;
         pub use identity::StoreId;
+        pub use partials::PartialSegments;
         pub use permissions::{make_directory_private, make_path_private};
         pub use retry::retry_transient;
         pub use segment_gaps::{read_incomplete_timelines, write_incomplete_timelines};
@@ -89,9 +90,7 @@ cfg_if::cfg_if! {
         pub use settings::{StoreCredentials, StoreSettings};
         pub use store::{CreateOutcome, RemoteStore, StoredObject};
         pub use suspension::Suspension;
-        pub use tail_index::{
-            read_initial_extents, read_tail_substitution, write_initial_extents, write_tail_substitution,
-        };
+        pub use tails::TailExtents;
         pub use write_counter::SavedCounter;
     }
 }

@@ -5,8 +5,7 @@ use std::ops::Range;
 use walbroker_core::storage::TailId;
 use walbroker_core::{Lsn, NodeId, SegmentIndex, SegmentSize, TimelineId};
 
-use crate::keys::{format_segment_key, format_tail_key};
-use crate::tails::compute_encoded_bytes;
+use crate::keys::format_segment_key;
 use crate::{RemoteStore, StoreError};
 
 /// Bounds the memory of one check.
@@ -37,26 +36,6 @@ impl RemoteStore {
         read.await.map(drop)
     }
 
-    /// Checks that a tail object has at least `payload_bytes`, and the block in which they end.
-    pub async fn check_tail(
-        &self,
-        node: NodeId,
-        tail: TailId,
-        payload_bytes: u64,
-    ) -> Result<(), StoreError> {
-        let (key, min_bytes) = (
-            format_tail_key(node, tail),
-            compute_encoded_bytes(payload_bytes),
-        );
-        let byte_count = self.read_object_size(&key).await?;
-        if byte_count < min_bytes {
-            let reason = format!("it has {byte_count} bytes, but its extents need {min_bytes}");
-            return Err(StoreError::from_corruption(&key, reason));
-        }
-        let range = payload_bytes.saturating_sub(1)..payload_bytes;
-        self.read_tail_range(node, tail, range).await.map(drop)
-    }
-
     /// Like [`Self::check_segment`], for every block.
     pub async fn check_segment_content(
         &self,
@@ -73,14 +52,13 @@ impl RemoteStore {
         Ok(())
     }
 
-    /// Like [`Self::check_tail`], for every block of `payload_bytes`.
+    /// Reads every block of a tail object's `payload_bytes`.
     pub async fn check_tail_content(
         &self,
         node: NodeId,
         tail: TailId,
         payload_bytes: u64,
     ) -> Result<(), StoreError> {
-        self.check_tail(node, tail, payload_bytes).await?;
         for chunk in iter_chunks(0..payload_bytes) {
             self.read_tail_range(node, tail, chunk).await?;
         }
@@ -104,6 +82,8 @@ mod tests {
 
     use super::*;
     use crate::StoreSettings;
+    use crate::blocks::encode_blocks;
+    use crate::keys::format_tail_key;
 
     #[tokio::test]
     async fn corrupt_byte_in_any_chunk_fails_the_check_of_a_segment_or_tail() {
@@ -122,7 +102,11 @@ mod tests {
             .upload_segment(timeline, index, data.clone())
             .await
             .unwrap();
-        store.put_tail(node, tail, data, Vec::new()).await.unwrap();
+        let key = format_tail_key(node, tail);
+        store
+            .create_object(&key, encode_blocks(&key, &data).into())
+            .await
+            .unwrap();
         let keys = [
             format_segment_key(timeline, index),
             format_tail_key(node, tail),

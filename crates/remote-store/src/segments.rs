@@ -142,29 +142,45 @@ impl RemoteStore {
         segment_size: SegmentSize,
         range: Range<Lsn>,
     ) -> Result<Bytes, StoreError> {
-        self.get_suspension().require_inactive()?;
-        self.confirm_cluster().await?;
         let mut parts = Vec::new();
         let mut lsn = range.start;
         while lsn < range.end {
-            let index = segment_size.get_index(lsn);
-            let segment = segment_size.get_range(index);
+            let segment = segment_size.get_range(segment_size.get_index(lsn));
             let end_lsn = segment.end.min(range.end);
-            let offsets = lsn - segment.start..end_lsn - segment.start;
-            let key = format_segment_key(timeline, index);
-            let read = || self.read_segment_part(&key, segment_size, offsets.clone());
-            let (data, digest) = retry_corrupt_read(read).await?;
-            let object = ObjectReference { key, digest };
-            self.get_segment_confirmation()
-                .confirm_segment(object)
-                .await?;
-            parts.push(data);
+            let result = self
+                .read_segment_piece(timeline, segment_size, lsn..end_lsn)
+                .await;
+            if let Err(StoreError::NotFound { .. }) = result {
+                self.get_suspension().request_check();
+            }
+            parts.push(result?);
             lsn = end_lsn;
         }
         Ok(match parts.as_slice() {
             [part] => part.clone(),
             parts => parts.concat().into(),
         })
+    }
+
+    /// Returns `range` of one segment, which need not be uploaded.
+    pub(crate) async fn read_segment_piece(
+        &self,
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+        range: Range<Lsn>,
+    ) -> Result<Bytes, StoreError> {
+        self.get_suspension().require_inactive()?;
+        self.confirm_cluster().await?;
+        let key = format_segment_key(timeline, segment_size.get_index(range.start));
+        let segment_lsn = segment_size.round_down(range.start);
+        let offsets = range.start - segment_lsn..range.end - segment_lsn;
+        let read = || self.read_segment_part(&key, segment_size, offsets.clone());
+        let (data, digest) = retry_corrupt_read(read).await?;
+        let object = ObjectReference { key, digest };
+        self.get_segment_confirmation()
+            .confirm_segment(object)
+            .await?;
+        Ok(data)
     }
 
     /// Returns the checksums of segment `key`, of which `part` has been read.
@@ -224,11 +240,7 @@ impl RemoteStore {
         let block_bytes = get_block_bytes(segment_size);
         let first_block = offsets.start / block_bytes;
         let aligned = first_block * block_bytes..offsets.end.next_multiple_of(block_bytes);
-        let result = self.read_part(key, Some(aligned.clone())).await;
-        if let Err(StoreError::NotFound { .. }) = result {
-            self.get_suspension().request_check();
-        }
-        let part = result?;
+        let part = self.read_part(key, Some(aligned.clone())).await?;
         if part.object_bytes != segment_size.to_bytes()
             || part.data.len() as u64 != aligned.end - aligned.start
         {

@@ -1,172 +1,244 @@
-//! Objects in which one log node offloads the incomplete segments of many timelines.
-//!
-//! The node's bytes are cut into blocks, each followed by its checksum, so that any range can be
-//! read and verified with one request.
+//! Reads and converts the tail objects of release 0.5.0 and earlier, each of which holds incomplete
+//! segments of many timelines of one log node. None is written any more.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::ops::Range;
+use std::path::Path;
 
 use bytes::Bytes;
-use walbroker_core::NodeId;
-use walbroker_core::storage::TailId;
-use walbroker_core::storage::TailIndex;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use futures::{StreamExt, TryStreamExt, stream};
+use walbroker_catalog::{Catalog, TimelineSpec};
+use walbroker_core::partial_segments::list_gaps;
+use walbroker_core::storage::{TailExtent, TailId};
+use walbroker_core::{Lsn, NodeId, TimelineId};
 
-use crate::blocking::run_blocking;
-use crate::keys::format_tail_key;
+use crate::blocks::{BLOCK_BYTES, decode_block};
+use crate::catalog::replace_file;
+use crate::directory::sync_ancestors;
+use crate::envelope::Envelope;
+use crate::keys::{TAILS_PREFIX, format_tail_key, format_tail_prefix, parse_tail_key};
+use crate::partials::ignore_unreadable;
 use crate::retry::retry_corrupt_read;
-use crate::tail_index::append_index;
-use crate::{ObjectReference, RemoteStore, StoreError};
+use crate::{RemoteStore, StoreError};
 
-const PAYLOAD_BYTES: u64 = walbroker_core::storage::TAIL_BLOCK_BYTES;
-pub(crate) const BLOCK_BYTES: u64 = PAYLOAD_BYTES + size_of::<u64>() as u64;
+const INDEX_ENVELOPE: Envelope = Envelope {
+    magic: *b"WBTI",
+    version: 1,
+};
+const EXTENTS_ENVELOPE: Envelope = Envelope {
+    magic: *b"WBTS",
+    version: 1,
+};
+const INITIAL_EXTENTS_FILE_NAME: &str = "initial-extents";
+/// The offset of the index, and a checksum.
+const FOOTER_BYTES: u64 = 16;
+const MAX_PARALLEL_REQUESTS: usize = 4;
 
-/// The seed binds a block to its key and index, so that a misplaced block is detected.
-fn compute_checksum(key: &str, block_index: u64, payload: &[u8]) -> [u8; 8] {
-    xxh3_64_with_seed(payload, xxh3_64(key.as_bytes()) ^ block_index).to_le_bytes()
-}
+/// The ranges that make up an object's payload, in order. One without a timeline holds zeros.
+type TailIndex = Vec<(Option<TimelineId>, Range<Lsn>)>;
 
-/// With an `index`, zeros complete the last block, so that a read of it does not reach the index.
-fn encode_blocks(key: &str, data: &[u8], index: &TailIndex) -> Bytes {
-    let block_count = data.len().div_ceil(PAYLOAD_BYTES as usize);
-    let mut encoded =
-        Vec::with_capacity((block_count + 1) * BLOCK_BYTES as usize + 2 * size_of_val(&index[..]));
-    let has_index = !index.is_empty() && !data.is_empty();
-    for (block_index, payload) in (0..).zip(data.chunks(PAYLOAD_BYTES as usize)) {
-        let start = encoded.len();
-        encoded.extend_from_slice(payload);
-        if has_index {
-            encoded.resize(start + PAYLOAD_BYTES as usize, 0);
+/// The set is always empty.
+type InitialExtents = (BTreeSet<TailId>, BTreeMap<TimelineId, Vec<TailExtent>>);
+
+/// Where tail objects hold the bytes of each timeline.
+#[derive(Clone, Debug, Default)]
+pub struct TailExtents(BTreeMap<TimelineId, Vec<(NodeId, TailExtent)>>);
+
+impl TailExtents {
+    /// Records a disk's `extents` in `directory` unless an earlier start has, because objects of version
+    /// 0.4.0 and earlier have no index. It blocks.
+    pub fn write_initial(
+        directory: &Path,
+        extents: BTreeMap<TimelineId, Vec<TailExtent>>,
+    ) -> Result<(), StoreError> {
+        let path = directory.join(INITIAL_EXTENTS_FILE_NAME);
+        if extents.is_empty() || !matches!(path.try_exists(), Ok(false)) {
+            return Ok(());
         }
-        encoded.extend(compute_checksum(key, block_index, &encoded[start..]));
+        let content: InitialExtents = (BTreeSet::new(), extents);
+        replace_file(&path, &EXTENTS_ENVELOPE.encode_value(&content))
+            .and_then(|_| sync_ancestors(directory))
+            .map_err(|cause| StoreError::Io { path, cause })
     }
-    if has_index {
-        append_index(&mut encoded, index);
+
+    /// Inverts [`Self::write_initial`] for the objects of `node`. A missing or damaged file counts as empty. It blocks.
+    pub fn read_initial(directory: &Path, node: NodeId) -> Self {
+        let path = directory.join(INITIAL_EXTENTS_FILE_NAME);
+        let result = match std::fs::read(&path) {
+            Ok(content) => EXTENTS_ENVELOPE.decode_value(INITIAL_EXTENTS_FILE_NAME, &content),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(InitialExtents::default()),
+            Err(cause) => Err(StoreError::Io { path, cause }),
+        };
+        let (_, timelines) = result
+            .inspect_err(|error| tracing::warn!(%error, "ignoring the extents of version 0.4.0"))
+            .unwrap_or_default();
+        let mut initial = Self::default();
+        for (timeline, extents) in timelines {
+            initial.add_extents(timeline, node, extents);
+        }
+        initial
     }
-    encoded.into()
-}
 
-/// Returns the payload of `block`.
-pub(crate) fn decode_block<'a>(
-    key: &str,
-    block_index: u64,
-    block: &'a [u8],
-) -> Result<&'a [u8], StoreError> {
-    let (payload, _) = block
-        .split_last_chunk()
-        .filter(|(payload, checksum)| compute_checksum(key, block_index, payload) == **checksum)
-        .ok_or_else(|| {
-            StoreError::from_corruption(key, format!("checksum mismatch in block {block_index}"))
-        })?;
-    Ok(payload)
-}
-
-/// Returns the size of an object with `payload_bytes`.
-pub(crate) fn compute_encoded_bytes(payload_bytes: u64) -> u64 {
-    let checksum_bytes = payload_bytes.div_ceil(PAYLOAD_BYTES) * (BLOCK_BYTES - PAYLOAD_BYTES);
-    payload_bytes.saturating_add(checksum_bytes)
-}
-
-/// Returns the size of an object of `object_bytes` without its checksums.
-pub(crate) fn compute_payload_bytes(object_bytes: u64) -> u64 {
-    let last_block_bytes = (object_bytes % BLOCK_BYTES).saturating_sub(BLOCK_BYTES - PAYLOAD_BYTES);
-    object_bytes / BLOCK_BYTES * PAYLOAD_BYTES + last_block_bytes
-}
-
-/// Returns the byte range of the blocks that hold the payload `range`.
-fn get_encoded_range(range: &Range<u64>) -> Range<u64> {
-    (range.start / PAYLOAD_BYTES).saturating_mul(BLOCK_BYTES)
-        ..range
-            .end
-            .div_ceil(PAYLOAD_BYTES)
-            .saturating_mul(BLOCK_BYTES)
-}
-
-/// Extracts the payload `range` from `encoded`, which starts with the first block of that range.
-fn decode_blocks(key: &str, encoded: &[u8], range: Range<u64>) -> Result<Bytes, StoreError> {
-    let first_block = range.start / PAYLOAD_BYTES;
-    let mut data = Vec::with_capacity(encoded.len());
-    for (block_index, block) in (first_block..).zip(encoded.chunks(BLOCK_BYTES as usize)) {
-        data.extend_from_slice(decode_block(key, block_index, block)?);
+    /// Adds `extents` of `timeline` in the objects of `node`.
+    pub fn add_extents(
+        &mut self,
+        timeline: TimelineId,
+        node: NodeId,
+        extents: impl IntoIterator<Item = TailExtent>,
+    ) {
+        for extent in extents {
+            self.0.entry(timeline).or_default().push((node, extent));
+        }
     }
-    let first_offset = first_block * PAYLOAD_BYTES;
-    if range.end - first_offset > data.len() as u64 {
-        return Err(StoreError::from_corruption(
-            key,
-            format!("it ends before offset {}", range.end),
-        ));
+
+    fn add_index(&mut self, node: NodeId, tail: TailId, index: TailIndex) {
+        let object_bytes = index.iter().map(|(_, range)| range.end - range.start).sum();
+        let mut end_offset = 0;
+        for (timeline, range) in index {
+            let offset = end_offset;
+            end_offset += range.end - range.start;
+            let extent = TailExtent {
+                tail,
+                object_bytes,
+                offset,
+                range,
+            };
+            if let Some(timeline) = timeline {
+                self.add_extents(timeline, node, [extent]);
+            }
+        }
     }
-    Ok(Bytes::from(data)
-        .slice((range.start - first_offset) as usize..(range.end - first_offset) as usize))
 }
 
 impl RemoteStore {
-    /// Stores a tail object. After an error, the call may be repeated with the same arguments.
-    pub async fn put_tail(
-        &self,
-        node: NodeId,
-        id: TailId,
-        data: Bytes,
-        index: TailIndex,
-    ) -> Result<ObjectReference, StoreError> {
-        let encoded =
-            run_blocking(move || encode_blocks(&format_tail_key(node, id), &data, &index)).await;
-        let object = ObjectReference::from_trailer(format_tail_key(node, id), &encoded);
-        self.create_object(&object.key, encoded).await?;
-        Ok(object)
-    }
-
-    /// Returns exactly `range` of the `data` that was passed to [`Self::put_tail`], verified.
+    /// Returns exactly the non-empty `range` of a tail object's payload, verified.
     pub async fn read_tail_range(
         &self,
         node: NodeId,
-        id: TailId,
+        tail: TailId,
         range: Range<u64>,
     ) -> Result<Bytes, StoreError> {
-        if range.is_empty() {
-            return Ok(Bytes::new());
-        }
-        self.get_suspension().require_inactive()?;
-        self.confirm_cluster().await?;
-        retry_corrupt_read(|| async {
-            let (key, range) = (format_tail_key(node, id), range.clone());
-            let part = self
-                .read_part(&key, Some(get_encoded_range(&range)))
-                .await?;
-            run_blocking(move || decode_blocks(&key, &part.data, range)).await
-        })
-        .await
+        self.read_payload(&format_tail_key(node, tail), range, None)
+            .await
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-    use proptest::sample::Index;
-    use proptest::test_runner::RngSeed;
+    /// Adds the indexes of all nodes' tail objects to `extents`.
+    pub async fn load_tail_extents(&self, extents: TailExtents) -> Result<TailExtents, StoreError> {
+        let objects = self.list_objects(TAILS_PREFIX).await?;
+        let tails = objects
+            .iter()
+            .filter_map(|object| parse_tail_key(&object.key));
+        self.add_indexes(tails.collect(), extents).await
+    }
 
-    use super::*;
-
-    proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
-        #[test]
-        fn any_range_decodes_and_any_damage_is_detected(
-            data in prop::collection::vec(any::<u8>(), 1..14_000),
-            indexes in any::<[Index; 3]>(),
-        ) {
-            let start = indexes[0].index(data.len());
-            let end = start + 1 + indexes[1].index(data.len() - start);
-            let range = start as u64..end as u64;
-            let object = encode_blocks("key", &data, &Vec::new());
-            let blocks = get_encoded_range(&range);
-            let mut encoded = object[blocks.start as usize..object.len().min(blocks.end as usize)].to_vec();
-            prop_assert_eq!(decode_blocks("key", &encoded, range.clone())?, &data[start..end]);
-            prop_assert!(decode_blocks("other", &encoded, range.clone()).is_err());
-
-            let offset = indexes[2].index(encoded.len());
-            prop_assert!(decode_blocks("key", &encoded[..offset], range.clone()).is_err());
-            encoded[offset] ^= 1;
-            prop_assert!(decode_blocks("key", &encoded, range).is_err());
+    /// Stores the readable `extents` of `spec` that start in `range` as partial segments.
+    pub async fn convert_tail_extents(
+        &self,
+        extents: &TailExtents,
+        spec: &TimelineSpec,
+        range: Range<Lsn>,
+    ) -> Result<(), StoreError> {
+        let extents = extents.0.get(&spec.id).into_iter().flatten();
+        for (node, extent) in extents.filter(|(_, extent)| range.contains(&extent.range.start)) {
+            let offsets = extent.offset..extent.offset + (extent.range.end - extent.range.start);
+            let read = self.read_tail_range(*node, extent.tail, offsets);
+            if let Some(data) = ignore_unreadable(read.await)? {
+                let partials = self.get_partials(spec.id, spec.segment_size);
+                partials.store_range(extent.range.start, data).await?;
+            }
         }
+        Ok(())
+    }
+
+    /// Deletes each tail object of `node` whose bytes this store has elsewhere, or `catalog` does not
+    /// need. Returns whether none remains. A store that was rolled back thus keeps its objects.
+    pub async fn delete_converted_tails(
+        &self,
+        catalog: &Catalog,
+        node: NodeId,
+        initial_extents: TailExtents,
+    ) -> Result<bool, StoreError> {
+        let objects = self.list_objects(&format_tail_prefix(node)).await?;
+        if objects.is_empty() {
+            return Ok(true);
+        }
+        self.check_catalog_position(catalog.get_position()).await?;
+        let tails = Vec::from_iter(
+            objects
+                .iter()
+                .filter_map(|object| parse_tail_key(&object.key)),
+        );
+        let TailExtents(timelines) = self.add_indexes(tails.clone(), initial_extents).await?;
+        let (tails, mut checks) = (BTreeSet::from_iter(tails), Vec::new());
+        for (timeline, extents) in timelines {
+            if let Some(spec) = catalog.get_timeline(timeline) {
+                let first_lsn = catalog.get_archive_start_lsn(&spec);
+                let extents = extents.into_iter().map(|(_, extent)| extent);
+                let needed = extents.filter(|extent| {
+                    extent.range.end > first_lsn && tails.contains(&(node, extent.tail))
+                });
+                checks.extend(needed.map(|extent| (spec, extent)));
+            }
+        }
+        let needed_keys: BTreeSet<_> = stream::iter(checks)
+            .map(|(spec, extent)| async move {
+                let partials = self.get_partials(spec.id, spec.segment_size);
+                let has_gap = !list_gaps(&partials, extent.range).await?.is_empty();
+                Ok::<_, StoreError>(BTreeSet::from_iter(
+                    has_gap.then(|| format_tail_key(node, extent.tail)),
+                ))
+            })
+            .buffer_unordered(MAX_PARALLEL_REQUESTS)
+            .try_concat()
+            .await?;
+        let keys = objects.into_iter().map(|object| object.key);
+        self.delete_objects(keys.filter(|key| !needed_keys.contains(key)).collect())
+            .await?;
+        Ok(needed_keys.is_empty())
+    }
+
+    async fn add_indexes(
+        &self,
+        tails: Vec<(NodeId, TailId)>,
+        mut extents: TailExtents,
+    ) -> Result<TailExtents, StoreError> {
+        let mut indexes = stream::iter(tails)
+            .map(|(node, tail)| async move {
+                let key = format_tail_key(node, tail);
+                let index = match retry_corrupt_read(|| self.read_tail_index(&key)).await {
+                    Err(StoreError::NotFound { key }) if !self.confirm_absence(&key).await? => {
+                        return Err(StoreError::UnconfirmedAbsence { key });
+                    }
+                    result => ignore_unreadable(result)?.unwrap_or_default(),
+                };
+                Ok((node, tail, index))
+            })
+            .buffered(MAX_PARALLEL_REQUESTS);
+        while let Some((node, tail, index)) = indexes.try_next().await? {
+            extents.add_index(node, tail, index);
+        }
+        Ok(extents)
+    }
+
+    /// The index is empty for an object of version 0.4.0 or earlier, which has none.
+    async fn read_tail_index(&self, key: &str) -> Result<TailIndex, StoreError> {
+        let build_error =
+            || StoreError::from_corruption(key, "it ends in neither a block nor an index");
+        let byte_count = self.read_object_size(key).await?;
+        let read_range =
+            |range| async { Ok::<_, StoreError>(self.read_part(key, Some(range)).await?.data) };
+        // This comes first, because a writer's bytes could imitate an index.
+        let block_index = byte_count.checked_sub(1).ok_or_else(build_error)? / BLOCK_BYTES;
+        let last_block = read_range(block_index * BLOCK_BYTES..byte_count).await?;
+        if decode_block(key, block_index, &last_block).is_ok() {
+            return Ok(TailIndex::new());
+        }
+        let end_offset = byte_count.saturating_sub(FOOTER_BYTES);
+        let footer = read_range(end_offset..byte_count).await?;
+        let offset = (footer.first_chunk().copied().map(u64::from_le_bytes))
+            .filter(|&offset| offset < end_offset)
+            .ok_or_else(build_error)?;
+        INDEX_ENVELOPE.decode_value(key, &read_range(offset..end_offset).await?)
     }
 }

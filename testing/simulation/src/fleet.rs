@@ -9,8 +9,8 @@ use walbroker_core::protocol::{Alarm, RequestBody};
 use walbroker_core::{
     Generation, Lsn, Membership, NodeId, SegmentIndex, ShardId, TenantId, TimelineId,
 };
-use walbroker_log_node_core::list_stored_replicas;
 
+use crate::PartialBackup;
 use crate::process::{
     FaultyClientProcess, Input, LogNodeProcess, OperatorProcess, PageServerProcess, WriterProcess,
 };
@@ -146,6 +146,30 @@ impl Simulation {
         self.send_administrator_request(timeline, RequestBody::ResetObservedCommit(end_lsn));
     }
 
+    /// Wipes the disk of every log node, and stops it.
+    pub fn lose_all_disks(&mut self) {
+        for node in crate::LOG_NODES {
+            self.stop_node(node, crate::Shutdown::PowerLoss);
+            self.world.disks.insert(node, Default::default());
+            let specs = self.world.catalog.iter_timelines();
+            let specs = specs.filter(|spec| spec.membership.contains(node));
+            self.world
+                .history
+                .lost_replicas
+                .extend(specs.map(|spec| (spec.id, node)));
+        }
+        self.world.history.forget_leases();
+    }
+
+    /// Acts as the operator who repairs `timeline` at the end of its stored bytes.
+    pub fn resume_from_store(&mut self, timeline: TimelineId) {
+        let lsn = self.get_archived_lsn(timeline);
+        self.world.history.resumed_lsns.insert(timeline, lsn);
+        let term = walbroker_core::Term(1_800_000_000 + self.world.now.as_secs());
+        let start = walbroker_core::TermStart { term, lsn };
+        self.send_administrator_request(timeline, RequestBody::ResumeFromStore(start));
+    }
+
     /// Sends `body` to every replica, with an administrator's certificate.
     pub fn send_administrator_request(&mut self, timeline: TimelineId, body: RequestBody) {
         let node = crate::host::ADMINISTRATOR;
@@ -201,10 +225,32 @@ impl Simulation {
         self.delete_segment(timeline, segment);
     }
 
-    /// Removes the tail objects of `node` from the object store.
-    pub fn lose_tails(&mut self, node: NodeId) {
-        self.world.history.nodes_with_lost_tails.insert(node);
-        self.world.store.tails.retain(|key, _| key.0 != node);
+    /// Removes the partial segments of `timeline` from the object store.
+    pub fn lose_partials(&mut self, timeline: TimelineId) {
+        self.world
+            .history
+            .timelines_with_lost_partials
+            .insert(timeline);
+        self.world.store.partials.retain(|key, _| key.0 != timeline);
+    }
+
+    /// Stores the partial segments of `backup` again.
+    pub fn restore_partials(&mut self, backup: &PartialBackup) {
+        self.world.store.partials.extend(backup.0.clone());
+    }
+
+    /// Copies all partial segments.
+    pub fn back_up_partials(&self) -> PartialBackup {
+        PartialBackup(self.world.store.partials.clone())
+    }
+
+    /// Stores a partial segment of zeros.
+    pub fn store_wrong_partial(&mut self, timeline: TimelineId, range: Range<Lsn>) {
+        let data = vec![0; (range.end - range.start) as usize].into();
+        self.world
+            .store
+            .partials
+            .insert((timeline, range.start, range.end), data);
     }
 
     /// Returns whether `writer` is opening the timeline, or has opened it and is not known fenced.
@@ -249,23 +295,15 @@ impl Simulation {
             .expect("the timeline exists")
     }
 
-    /// Returns the size of the tail objects of `node`.
-    pub fn get_tail_bytes(&self, node: NodeId) -> u64 {
-        let tails = self
-            .world
-            .store
-            .tails
-            .iter()
-            .filter(|(key, _)| key.0 == node);
-        tails.map(|(_, object)| object.data.len() as u64).sum()
+    /// Returns the range of each partial segment of `timeline`.
+    pub fn list_partials(&self, timeline: TimelineId) -> Vec<Range<Lsn>> {
+        self.world.store.list_partials(timeline)
     }
 
-    /// Returns the number of offloaded extents on the disk of `node`.
-    pub fn get_extent_count(&self, node: NodeId, timeline: TimelineId) -> usize {
-        let replicas = list_stored_replicas(&self.world.disks[&node].to_stored_state());
-        (replicas.expect("stored metadata").iter())
-            .find(|replica| replica.spec.id == timeline)
-            .map_or(0, |replica| replica.extents.len())
+    /// Returns the end of the contiguous segments and partial segments.
+    pub fn get_archived_lsn(&self, timeline: TimelineId) -> Lsn {
+        self.world
+            .find_archived_lsn(timeline, self.get_stored_lsn(timeline))
     }
 
     /// Changes every node's disk budget, as another program on the file system does.

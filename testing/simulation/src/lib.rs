@@ -20,6 +20,7 @@ mod host;
 mod machines;
 mod network;
 mod pages;
+mod partials;
 mod process;
 mod random;
 mod simulation;
@@ -30,6 +31,7 @@ mod timeline;
 mod verification;
 mod world;
 
+pub use self::partials::PartialBackup;
 pub use coverage::Coverage;
 pub use faults::{DiskLoss, Fault, Shutdown};
 pub use gateway_clients::{ClientAction, ClientId};

@@ -1,6 +1,6 @@
-//! The object store: segments, offloaded tails and checkpoint manifests.
+//! The object store: segments, partial segments and checkpoint manifests.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::mem::Discriminant;
 use std::ops::Range;
 use std::time::Duration;
@@ -9,12 +9,12 @@ use bytes::Bytes;
 use rand::RngExt;
 use walbroker_catalog::Change;
 use walbroker_core::retry_budget::{Admission, BudgetedRequest, RetryBudget, TRIAL_INTERVAL};
-use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
 use walbroker_core::{CatalogVersion, Instant, Lsn, NodeId, SegmentIndex, ShardId, TimelineId};
-use walbroker_log_node_core::{ReadPart, ReadPlan, list_stored_replicas};
+use walbroker_log_node_core::{ReadPart, ReadPlan};
 use walbroker_page_core::{CheckpointView, ReplayPosition, TaskId};
 
 use crate::pages::Pages;
+use crate::partials::{PartialReply, PartialRequest, PartialTask};
 use crate::process::Input;
 use crate::world::{Event, ProcessId, World};
 use crate::{Fault, LOG_NODES, SEGMENT_BYTES};
@@ -87,21 +87,14 @@ impl CheckpointView for Manifest {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct TailObject {
-    pub(crate) data: Bytes,
-    pub(crate) ranges: Vec<(TimelineId, Range<Lsn>)>,
-    pub(crate) unreadable_indexes: Vec<usize>,
-}
-
-#[derive(Clone, Debug)]
 pub(crate) enum StoreRequest {
     PutSegment(TimelineId, SegmentIndex, Bytes),
     /// Reads the digest, and stores and verifies the bytes unless it matches.
     CompareSegment(TimelineId, SegmentIndex, Bytes),
-    PutTail(NodeId, TailId, TailObject),
-    PutIntent(NodeId, DeletionIntent),
-    DeleteTail(NodeId, TailId),
-    ListTails(NodeId),
+    /// Each of these has its own retry budget.
+    PutPartial(PartialTask, PartialRequest),
+    ReadPartials(PartialTask, PartialRequest),
+    DeletePartials(PartialTask, PartialRequest),
     Probe,
     /// Commits those that are still valid.
     CommitChanges(Vec<Change>),
@@ -119,7 +112,9 @@ impl StoreRequest {
     fn to_budgeted_request(&self) -> BudgetedRequest {
         let (group, body_bytes) = match self {
             Self::PutSegment(timeline, _, data) => (timeline.low, data.len() as u64),
-            Self::PutTail(_, _, object) => (0, object.data.len() as u64),
+            Self::PutPartial(task, PartialRequest::Create(_, data)) => {
+                (task.timeline.low, data.len() as u64)
+            }
             _ => (0, 0),
         };
         BudgetedRequest { group, body_bytes }
@@ -132,15 +127,14 @@ pub(crate) enum StoreReply {
     Failure,
     /// A conditional write met other content.
     Conflict,
-    Tails(TailListing),
+    Partial(PartialReply),
     Manifest(Manifest),
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct ObjectStore {
     pub(crate) segments: BTreeMap<(TimelineId, SegmentIndex), Bytes>,
-    pub(crate) tails: BTreeMap<(NodeId, TailId), TailObject>,
-    pub(crate) intents: BTreeSet<(NodeId, DeletionIntent)>,
+    pub(crate) partials: BTreeMap<(TimelineId, Lsn, Lsn), Bytes>,
     pub(crate) manifests: BTreeMap<TimelineId, Manifest>,
     /// The store client of each process.
     budgets: HashMap<(ProcessId, Discriminant<StoreRequest>), RetryBudget>,
@@ -149,16 +143,12 @@ pub(crate) struct ObjectStore {
 }
 
 impl ObjectStore {
-    fn list_tails(&self, node: NodeId) -> TailListing {
-        let intents = self.intents.iter().filter(|key| key.0 == node);
-        let tails = self.tails.iter().filter(|(key, _)| key.0 == node);
-        TailListing {
-            intents: intents.map(|key| key.1).collect(),
-            tails: tails.clone().map(|(key, _)| key.1).collect(),
-            payload_sizes: tails
-                .map(|(key, object)| (key.1, object.data.len() as u64))
-                .collect(),
-        }
+    pub(crate) fn list_partials(&self, timeline: TimelineId) -> Vec<Range<Lsn>> {
+        let entries = self.partials.range((timeline, Lsn(0), Lsn(0))..);
+        entries
+            .take_while(|(key, _)| key.0 == timeline)
+            .map(|(key, _)| key.1..key.2)
+            .collect()
     }
 
     fn get_budget_mut(&mut self, process: ProcessId, request: &StoreRequest) -> &mut RetryBudget {
@@ -179,16 +169,9 @@ impl ObjectStore {
                     return StoreReply::Conflict;
                 }
             }
-            StoreRequest::PutTail(node, tail, object) => {
-                drop(self.tails.insert((node, tail), object))
-            }
-            StoreRequest::PutIntent(node, intent) => drop(self.intents.insert((node, intent))),
-            StoreRequest::DeleteTail(node, tail) => {
-                self.tails.remove(&(node, tail));
-                self.intents
-                    .retain(|key| (key.0, key.1.tail) != (node, tail));
-            }
-            StoreRequest::ListTails(node) => return StoreReply::Tails(self.list_tails(node)),
+            StoreRequest::PutPartial(..)
+            | StoreRequest::ReadPartials(..)
+            | StoreRequest::DeletePartials(..) => unreachable!("the world applies them"),
             StoreRequest::VerifySegment(..)
             | StoreRequest::VerifyManifest(..)
             | StoreRequest::DelegateComparison(..)
@@ -223,6 +206,9 @@ impl World {
         let latency = self.draw_latency() + self.reserve_link(process.node, budgeted.body_bytes);
         let (effect_delay, has_failed) = match self.find_store_fault(process.node) {
             Some(StoreFault::Refusal) => (None, true),
+            Some(StoreFault::LostReply) if matches!(request, StoreRequest::ReadPartials(..)) => {
+                (Some(latency), false)
+            }
             Some(StoreFault::LostReply) => (Some(latency), true),
             Some(StoreFault::Latency(delay)) => (Some(delay), false),
             Some(StoreFault::Intermittent) if self.rng.random() => (
@@ -255,20 +241,18 @@ impl World {
         {
             self.coverage.count_path("store.duplicate_upload");
         }
-        if let StoreRequest::PutTail(..) = request {
-            self.coverage.count_path("store.tail_put");
+        if let StoreRequest::PutPartial(task, request)
+        | StoreRequest::ReadPartials(task, request)
+        | StoreRequest::DeletePartials(task, request) = request
+        {
+            return StoreReply::Partial(self.apply_partial_request(task.timeline, request));
         }
         if let StoreRequest::CommitChanges(changes) = &request {
             changes
                 .iter()
                 .for_each(|change| _ = self.commit_change(change.clone()));
         }
-        let mut reply = self.store.apply_request(request);
-        if let StoreReply::Tails(listing) = &mut reply {
-            self.omit_listed_keys(&mut listing.intents);
-            self.omit_listed_keys(&mut listing.tails);
-        }
-        reply
+        self.store.apply_request(request)
     }
 
     /// Applies the active [`WrongAnswer`] to the result of a listing.
@@ -317,6 +301,7 @@ impl World {
         let mut data = Vec::new();
         for part in &plan.parts {
             self.coverage.count_variant("read", part);
+            let partial_data;
             data.extend_from_slice(match part {
                 ReadPart::Disk(range) => self.disks[&node]
                     .logs
@@ -330,62 +315,65 @@ impl World {
                     &segment[(range.start.0 % SEGMENT_BYTES) as usize..]
                         [..(range.end - range.start) as usize]
                 }
-                ReadPart::Tail(tail, range) => {
-                    &self.store.tails.get(&(node, *tail))?.data
-                        [range.start as usize..range.end as usize]
+                ReadPart::Partial(range) => {
+                    partial_data = self.read_partial_range(plan.timeline, range.clone())?;
+                    &partial_data
                 }
+                ReadPart::Tail { .. } => unreachable!("no simulated disk refers to a tail object"),
             });
         }
         Some(data.into())
     }
 
-    /// Like [`Self::read_plan`], but takes offloaded bytes that it cannot read from a peer.
+    /// Like [`Self::read_plan`], but takes offloaded bytes that it cannot read from a peer, and stores
+    /// them again.
     pub(crate) fn read_or_fetch_plan(&mut self, node: NodeId, plan: &ReadPlan) -> Option<Bytes> {
-        let data = self.read_plan(node, plan);
-        if data.is_some() || !plan.has_tail() {
-            return data;
+        if !plan.has_tail() {
+            return self.read_plan(node, plan);
         }
-        let membership = self.catalog.get_timeline(plan.timeline)?.membership;
+        let mut data = Vec::new();
+        for part in &plan.parts {
+            let part_plan = ReadPlan {
+                range: part.get_range(),
+                parts: vec![part.clone()],
+                ..plan.clone()
+            };
+            data.extend(match self.read_plan(node, &part_plan) {
+                None if part.is_offloaded() => self.fetch_plan(node, &part_plan)?,
+                result => result?,
+            });
+        }
+        Some(data.into())
+    }
+
+    fn fetch_plan(&mut self, node: NodeId, plan: &ReadPlan) -> Option<Bytes> {
+        let (timeline, lsn) = (plan.timeline, plan.range.start);
+        let membership = self.catalog.get_timeline(timeline)?.membership;
         let data = membership.iter_peers(node).find_map(|peer| {
             let is_blocked =
                 |fault: &Fault| fault.blocks_packet(node, peer) || fault.blocks_packet(peer, node);
             if self.faults.iter().any(is_blocked) || self.disks[&peer].marker.is_none() {
                 return None;
             }
-            let peer_plan = self.plan_peer_read(peer, plan)?;
+            let start_lsn = self.disks[&peer].logs.get(&timeline)?.start_lsn;
+            let split_lsn = start_lsn.clamp(lsn, plan.range.end);
+            let mut parts = vec![
+                ReadPart::Partial(lsn..split_lsn),
+                ReadPart::Disk(split_lsn..plan.range.end),
+            ];
+            parts.retain(|part| !part.get_range().is_empty());
+            let peer_plan = ReadPlan {
+                parts,
+                ..plan.clone()
+            };
             self.read_plan(peer, &peer_plan)
-                .filter(|data| self.is_committed(plan.timeline, plan.range.start, data))
+                .filter(|data| self.is_committed(timeline, lsn, data))
         })?;
-        self.coverage.count_path("tail.fetched");
+        self.coverage.count_path("partial.fetched");
+        if self.find_store_fault(node).is_none() {
+            self.store_partial_range(timeline, lsn, &data);
+        }
         Some(data)
-    }
-
-    /// Locates the range of `plan` on the disk and in the tail objects of `peer`.
-    fn plan_peer_read(&self, peer: NodeId, plan: &ReadPlan) -> Option<ReadPlan> {
-        let replicas = list_stored_replicas(&self.disks[&peer].to_stored_state()).ok()?;
-        let replica = replicas
-            .into_iter()
-            .find(|replica| replica.spec.id == plan.timeline)?;
-        let (Range { mut start, end }, mut parts) = (plan.range.clone(), Vec::new());
-        let retained_lsn = (replica.extents.first())
-            .map_or(replica.committed_range.start, |(range, ..)| range.start);
-        if start < retained_lsn {
-            parts.push(ReadPart::Segment(start..retained_lsn.min(end)));
-            start = retained_lsn.min(end);
-        }
-        for (range, tail, offset) in replica.extents {
-            if range.contains(&start) && start < end {
-                let part_end = range.end.min(end);
-                let [first, last] = [start, part_end].map(|lsn| offset + (lsn - range.start));
-                parts.push(ReadPart::Tail(tail, first..last));
-                start = part_end;
-            }
-        }
-        parts.extend((start < end).then_some(ReadPart::Disk(start..end)));
-        Some(ReadPlan {
-            parts,
-            ..plan.clone()
-        })
     }
 
     /// Returns the time that a [`Fault::SlowStore`] adds to a request of `node`.

@@ -43,10 +43,8 @@ impl Simulation {
                 }
             }
             CompareSegment(..) if is_relocated => self.confirm_identity(process),
-            PutTail(..) => {
-                if !is_relocated {
-                    self.world.apply_store_request(request.clone());
-                }
+            // The check of the identity runs beside the requests.
+            PutPartial(..) | ReadPartials(..) | DeletePartials(..) if is_relocated => {
                 self.confirm_identity(process)
             }
             _ if !is_relocated => (

@@ -10,6 +10,7 @@ use walbroker_catalog::{
     Catalog, CatalogPosition, CatalogScope, ConsumerSpec, NodeSpec, NodeState, TimelineSpec,
 };
 use walbroker_client::{Client, ClientSettings};
+use walbroker_core::partial_segments::list_gaps;
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, SegmentIndex, ShardId, TimelineId};
 use walbroker_page_core::CheckpointView;
@@ -26,12 +27,12 @@ const MAX_PARALLEL_REQUESTS: usize = 64;
 const MAX_PARALLEL_LOADS: usize = 4;
 /// Covers a wrong answer, and a compaction that deletes a run during the check of its shard.
 const RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(750)];
-/// How often the check of a node follows the tail objects that it has replaced meanwhile.
+/// How often the check of a node follows the tail objects that it has replaced or converted meanwhile.
 const MAX_TAIL_ROUND_COUNT: usize = 5;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// Check that a store holds every segment, tail object and checkpoint on which the log nodes rely
+    /// Check that a store holds every segment, partial segment and checkpoint on which the log nodes rely
     Verify(Box<Arguments>),
     /// Make a copy or a restored backup the store of a stopped cluster. Repeat it to resume
     Adopt(Box<store_adoption::Arguments>),
@@ -94,6 +95,7 @@ async fn verify_store(arguments: Arguments) -> anyhow::Result<()> {
             check.add_timeline_problem(positions.spec.id, problem);
         }
     }
+    check.check_partial_segments(&timelines).await;
     check.report_timeline_problems().await;
     let summary = format!(
         "{} of {}, and the checkpoints of {}",
@@ -258,6 +260,30 @@ impl StoreCheck {
         }
         self.store.check_archive(&catalog).await?;
         Ok(catalog.iter_timelines().collect())
+    }
+
+    async fn check_partial_segments(&self, timelines: &[Positions]) {
+        let ranges = timelines.iter().flat_map(|positions| {
+            let ranges = positions.partial_ranges.iter();
+            ranges.map(|range| (&positions.spec, range))
+        });
+        let check_range = async |spec: &TimelineSpec, range: &std::ops::Range<_>| {
+            let partials = self.store.get_partials(spec.id, spec.segment_size);
+            match list_gaps(&partials, range.clone()).await?.first() {
+                Some(gap) => anyhow::bail!("no intact object has LSN {} to {}", gap.start, gap.end),
+                None => Ok(()),
+            }
+        };
+        stream::iter(ranges)
+            .for_each_concurrent(MAX_PARALLEL_REQUESTS, async |(spec, range)| {
+                if let Err(error) = repeat_check(async || check_range(spec, range).await).await {
+                    self.add_timeline_problem(spec.id, format!(
+                        "offloaded bytes of timeline {}: {error}; this is no gap if a replica still has them, so read them and repeat the check",
+                        spec.id
+                    ));
+                }
+            })
+            .await;
     }
 
     /// Returns the number of segments.

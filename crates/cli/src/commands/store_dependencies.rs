@@ -1,6 +1,7 @@
 //! Asks the log nodes what they need from the store, for `walbroker store verify`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -25,6 +26,8 @@ pub(super) struct Positions {
     pub(super) spec: TimelineSpec,
     pub(super) uploaded_lsn: Lsn,
     pub(super) page_durable_lsn: Lsn,
+    /// The bytes that a replica reads from partial segments.
+    pub(super) partial_ranges: Vec<Range<Lsn>>,
     /// Why a replica may rely on higher positions.
     pub(super) problem: Option<String>,
 }
@@ -88,7 +91,7 @@ fn merge_positions(
     running_nodes: &[NodeId],
 ) -> Positions {
     let (mut uploaded_lsn, mut page_durable_lsn) = (spec.start_lsn, spec.start_lsn);
-    let (mut verified_nodes, mut problem) = (Vec::new(), None);
+    let (mut verified_nodes, mut partial_ranges, mut problem) = (Vec::new(), Vec::new(), None);
     for (node, result) in states {
         match result {
             Ok(state) => {
@@ -97,6 +100,7 @@ fn merge_positions(
                     .max(progress.uploaded_lsn)
                     .max(progress.start_lsn);
                 page_durable_lsn = page_durable_lsn.max(progress.page_durable_lsn);
+                partial_ranges.push(state.partial_start_lsn..state.partial_end_lsn);
                 verified_nodes.extend(progress.is_verified.then_some(*node));
             }
             Err(error) if running_nodes.contains(node) => {
@@ -117,10 +121,20 @@ fn merge_positions(
             spec.id
         ));
     }
+    partial_ranges.retain(|range| !range.is_empty());
+    partial_ranges.sort_by_key(|range| range.start);
+    partial_ranges.dedup_by(|next, range| {
+        let is_adjacent = next.start <= range.end;
+        if is_adjacent {
+            range.end = range.end.max(next.end);
+        }
+        is_adjacent
+    });
     Positions {
         spec,
         uploaded_lsn,
         page_durable_lsn,
+        partial_ranges,
         problem,
     }
 }

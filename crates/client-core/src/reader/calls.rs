@@ -21,6 +21,8 @@ pub enum Query {
     GetState,
     /// See [`RequestBody::ResetObservedCommit`].
     ResetObservedCommit(Lsn),
+    /// See [`RequestBody::ResumeFromStore`].
+    ResumeFromStore(walbroker_core::TermStart),
     /// See [`RequestBody::ReportLoss`].
     ReportLoss(Lsn),
     /// See [`RequestBody::AcceptDamage`].
@@ -199,6 +201,7 @@ impl Calls {
                         Query::ResetObservedCommit(end_lsn) => {
                             RequestBody::ResetObservedCommit(end_lsn)
                         }
+                        Query::ResumeFromStore(start) => RequestBody::ResumeFromStore(start),
                         Query::ReportLoss(lsn) => RequestBody::ReportLoss(lsn),
                         Query::AcceptDamage => RequestBody::AcceptDamage,
                         Query::Read { lsn, .. } => RequestBody::Read(Read {

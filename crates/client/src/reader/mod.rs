@@ -161,6 +161,19 @@ impl LogReader {
         Ok(self.query_state(node, timeline, query).await?.state)
     }
 
+    /// Like [`Self::reset_observed_commit`]. The store must hold the whole log below `start`, where an
+    /// unverified replica then resumes.
+    #[doc(hidden)]
+    pub async fn resume_from_store(
+        &self,
+        node: NodeId,
+        timeline: TimelineId,
+        start: walbroker_core::TermStart,
+    ) -> Result<ReplicaState, ReplicaError> {
+        let query = Query::ResumeFromStore(start);
+        Ok(self.query_state(node, timeline, query).await?.state)
+    }
+
     /// Tells one replica that its log lacks committed bytes up to `lsn`. It needs a log node's role.
     #[doc(hidden)]
     pub async fn report_loss(

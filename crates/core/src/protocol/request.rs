@@ -78,6 +78,9 @@ pub enum RequestBody {
     Forwarded(Bytes),
     /// An administrator declares that nothing above this LSN was committed. Answered like `GetState`.
     ResetObservedCommit(Lsn),
+    /// Like `ResetObservedCommit`. The store holds the whole log below this LSN, so an unverified
+    /// replica with a shorter log resumes there. The term is above every one that the lost disks had.
+    ResumeFromStore(crate::TermStart),
     /// A removed node has committed bytes up to this LSN that the log lacks. Answered like `GetState`.
     ReportLoss(Lsn),
     /// An administrator lets a damaged replica do without a member whose disk is declared lost.
@@ -222,6 +225,7 @@ impl RequestBody {
             Self::Read(read) => RequestTag::Read(read.request_id),
             Self::GetState
             | Self::ResetObservedCommit(_)
+            | Self::ResumeFromStore(_)
             | Self::ReportLoss(_)
             | Self::AcceptDamage => RequestTag::GetState,
             Self::Fetch(_) => RequestTag::Fetch,

@@ -166,6 +166,11 @@ pub struct ReplicaState {
     /// The unverified replica has a damaged or new disk without any byte, and no verified peer has answered it.
     #[serde(skip)]
     pub is_empty_after_loss: bool,
+    /// The replica reads the bytes from here to `partial_end_lsn` from partial segments.
+    #[serde(skip)]
+    pub partial_start_lsn: Lsn,
+    #[serde(skip)]
+    pub partial_end_lsn: Lsn,
     /// When every upload lease that the replica has granted will have expired. `None` if unknown.
     pub grant_remaining_millis: Option<u32>,
     /// The member with which the replica forms no more quorums.

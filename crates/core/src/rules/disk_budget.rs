@@ -54,7 +54,7 @@ pub fn is_within_fair_share(retained_bytes: u64, budget_bytes: u64, timeline_cou
     retained_bytes < budget_bytes / timeline_count.max(16) * 4
 }
 
-/// Returns the size from which a tail justifies an extent. All smaller tails together hold at most
+/// Returns the size from which a tail justifies a further partial segment. All smaller tails together hold at most
 /// 1/16 of the budget.
 pub fn compute_min_offload_bytes(budget_bytes: u64, timeline_count: u64) -> u64 {
     budget_bytes / 16 / timeline_count.max(16)

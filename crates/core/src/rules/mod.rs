@@ -23,5 +23,5 @@ pub use group::{Digest, GroupStatus, ReplicaGroup};
 pub use lease::{HolderStatus, LeaseGrantor};
 pub use readmission::Readmission;
 pub use reconciliation::{Reconciliation, UnverifiedCause};
-pub use retention::{compute_trim_lsn, select_usable_tails};
+pub use retention::compute_trim_lsn;
 pub use seal::check_term;

@@ -1,8 +1,5 @@
-//! Which bytes a replica may discard, and which offloaded bytes it may rely on.
+//! Which bytes a replica may discard.
 
-use std::collections::BTreeSet;
-
-use crate::storage::{TailId, TailListing};
 use crate::{Lsn, SegmentSize};
 
 /// Returns the LSN below which a replica may discard its log.
@@ -16,20 +13,6 @@ pub fn compute_trim_lsn(
     commit_lsn: Lsn,
 ) -> Lsn {
     segment_size.round_down(page_durable_lsn.min(uploaded_lsn).min(commit_lsn))
-}
-
-/// Returns the tail objects that no earlier generation of the node can delete. `listing` began
-/// after the catalog had the current generation.
-///
-/// A restored disk can refer to an object whose DELETE is in flight. A process sends a DELETE only
-/// after it has stored an intent and then found its generation current in the catalog, so
-/// `listing` has that intent or lacks the object.
-pub fn select_usable_tails(listing: &TailListing) -> BTreeSet<TailId> {
-    let mut tails = BTreeSet::from_iter(listing.tails.iter().copied());
-    for intent in &listing.intents {
-        tails.remove(&intent.tail);
-    }
-    tails
 }
 
 #[cfg(test)]

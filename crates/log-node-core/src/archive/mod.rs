@@ -1,13 +1,11 @@
-//! Uploads, comparisons with the store, offloading and trimming.
+//! Uploads, comparisons with the store, partial segments and trimming.
 
 mod commit_samples;
 pub(crate) mod comparison;
 mod expiry;
 pub(crate) mod holds;
-pub(crate) mod offload;
+pub(crate) mod partial;
 mod retention;
-pub(crate) mod tail_substitution;
-pub(crate) mod tail_table;
 pub(crate) mod transfers;
 mod upload;
 pub(crate) mod upload_queue;

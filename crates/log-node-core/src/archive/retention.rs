@@ -1,20 +1,19 @@
-//! Discarding a prefix of the log, by trimming it or by replacing it with an offloaded extent.
+//! Discarding a prefix of the log, by trimming it or by leaving it to partial segments.
 
 use std::ops::Range;
 
-use walbroker_core::Lsn;
+use walbroker_core::protocol::TermPromise;
 use walbroker_core::rules::compute_trim_lsn;
+use walbroker_core::{Lsn, TermHistory, TermStart};
 
 use super::holds::compute_kept_lsn;
-use super::tail_table::TailState;
 use crate::Event;
 use crate::context::Context;
-use crate::lifecycle::metadata::TailExtent;
 use crate::replica::Replica;
 
 impl Replica {
     /// Returns the committed bytes of the incomplete segment: all if `is_early`, and otherwise those
-    /// that an extent could replace now.
+    /// that could be freed now.
     pub(crate) fn get_offloadable_range(
         &self,
         context: &Context,
@@ -29,12 +28,10 @@ impl Replica {
         } else {
             range.start..end_lsn
         })
-        // A recovery of the bucket copies extents from any node's tail objects.
-        .filter(|range| self.alarm.is_none() && !self.has_withheld_bytes(range))
     }
 
-    /// Returns the end of the prefix of `range` that an extent can replace now: the checkpointed
-    /// bytes at the start of the disk's log. Returns `None` if it can never replace any.
+    /// Returns the end of the prefix of `range` that partial segments can replace now: the checkpointed
+    /// bytes at the start of the disk's log. Returns `None` if they can never replace any.
     pub(super) fn find_replaceable_lsn(
         &self,
         context: &Context,
@@ -44,7 +41,8 @@ impl Replica {
         let segment_lsn = self.spec.segment_size.round_down(range.start);
         let is_needed = range.start == start_lsn.max(segment_lsn)
             && segment_lsn >= self.get_store_compared_lsn()
-            && range.end <= self.acceptor.commit_lsn;
+            && range.end <= self.acceptor.commit_lsn
+            && self.alarm.is_none();
         is_needed.then(|| {
             if range.start == start_lsn && !context.store.is_suspended {
                 self.get_released_lsn().min(range.end).max(range.start)
@@ -54,26 +52,12 @@ impl Replica {
         })
     }
 
-    /// Frees the bytes of `extent`, which [`Self::find_replaceable_lsn`] has allowed.
-    pub(crate) fn add_extent(&mut self, context: &mut Context, extent: TailExtent) {
-        self.log.add_extent(context, extent);
-    }
-
-    pub(crate) fn get_extents(&self) -> &[TailExtent] {
-        self.log.get_extents()
-    }
-
-    /// Returns whether an extent is in an object that has `state`.
-    pub(crate) fn has_tail(&self, context: &Context, state: TailState) -> bool {
-        // Reconciliation does not wait for an extent whose segment is uploaded.
-        let mut extents = self.get_extents().iter().filter(|extent| {
-            state != TailState::Suspect || extent.range.end > self.uploader.get_uploaded_lsn()
-        });
-        extents.any(|extent| context.tails.get_state(context.now, extent.tail) == state)
-    }
-
-    pub(crate) fn relocate_extent(&mut self, context: &mut Context, copy: TailExtent) {
-        self.log.relocate_extent(context, copy);
+    /// Frees the bytes below `lsn`, which [`Self::find_replaceable_lsn`] has allowed.
+    pub(super) fn offload_prefix(&mut self, context: &mut Context, lsn: Lsn) {
+        let timeline = self.spec.id;
+        self.log.offload_prefix(context, lsn);
+        self.log
+            .record_when_durable(context, Event::Offloaded { timeline, lsn });
     }
 
     /// Returns the LSN below which the replica relies on the uploaded segments.
@@ -97,6 +81,7 @@ impl Replica {
 
     pub(crate) fn trim_log(&mut self, context: &mut Context) {
         self.queue_comparison(context);
+        self.schedule_sweep(context);
         let trimmable_lsn = self.get_trimmable_lsn();
         let (usage, retention_bytes) = (
             context.disk_usage,
@@ -146,9 +131,29 @@ impl Replica {
         );
     }
 
-    /// Replaces the log by an empty one at `lsn`, below which everything is committed and uploaded.
+    /// Continues a stopped timeline at `start`, below which the store holds its whole log. The new term
+    /// fences the earlier writers, and consumers accept no term below one that they have seen.
+    pub(crate) fn resume_from_store(&mut self, context: &mut Context, start: TermStart) {
+        let TermStart { term, lsn } = start;
+        if !self.is_verified() && self.acceptor.end_lsn < lsn {
+            self.update_acceptor(context, |acceptor| {
+                if term > acceptor.promise.term && !term.is_sealed() {
+                    acceptor.raise_promises(term, TermPromise { term, writer: None });
+                    acceptor.opened_term = term;
+                    acceptor.history = TermHistory::default().start_term(term, lsn);
+                }
+            });
+            self.reset_log(context, lsn);
+            self.learn_uploaded(context, self.spec.segment_size.round_down(lsn));
+        }
+        self.reset_observed_commit(context, lsn);
+    }
+
+    /// Replaces the log by an empty one at `lsn`, below which everything is committed and in the store.
     pub(crate) fn reset_log(&mut self, context: &mut Context, lsn: Lsn) {
-        self.log.discard_all(context, lsn);
+        let segment_lsn = self.spec.segment_size.round_down(lsn);
+        self.log.discard_all(context, segment_lsn, lsn);
+        self.archive.archived_lsn = lsn;
         (self.acceptor.commit_lsn, self.acceptor.end_lsn) = (lsn, lsn);
         self.restart_comparisons(context);
     }

@@ -1,4 +1,4 @@
-//! Admission of offloads, so that none starves commits or exhausts memory.
+//! Admission of comparisons, so that none starves commits or exhausts memory.
 
 use std::collections::VecDeque;
 use std::hash::Hash;

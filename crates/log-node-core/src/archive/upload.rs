@@ -82,7 +82,12 @@ impl Replica {
     ) {
         if outcome == UploadOutcome::Failed {
             context.store.failure_time = Some(context.now);
+            if !self.log.get_offloaded_range().is_empty() {
+                context.archiver.audits.add_suspect(self.spec.id);
+            }
         } else if outcome == UploadOutcome::Stored {
+            let range = self.spec.segment_size.get_range(segment);
+            self.archive.request_sweep(range.end);
             self.finish_comparison(context, segment, outcome);
         }
         let segment_size = self.spec.segment_size;

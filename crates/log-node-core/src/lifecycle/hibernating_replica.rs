@@ -45,6 +45,7 @@ impl Replica {
             && !self.has_unreleased_bytes()
             && self.log.get_start_lsn() >= segment_lsn
             && self.log.get_extents().is_empty()
+            && !context.archiver.sweeps.keeps_awake(self.spec.id)
             && self.spec.membership.replacement.is_none()
             && self.find_due_state_transfer(context).is_none()
             && context.disk.is_durable(self.log.get_last_batch())
@@ -91,6 +92,8 @@ impl Replica {
 
     /// Releases everything but the disk's bytes. The caller stores the record.
     pub(super) fn hibernate(mut self, context: &mut Context) -> IdleReplica {
+        self.renew_archival(context);
+        self.schedule_initial_sweep(context);
         let metadata = ReplicaMetadata {
             hibernation_generation: Some(context.incarnation.generation),
             ..self.build_metadata(context.format_level)

@@ -8,7 +8,6 @@ use walbroker_core::{ClusterId, Instant, NodeId};
 
 use super::hibernation::IdleReplica;
 use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata};
-use crate::archive::offload::Offloader;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::sweep::Sweep;
@@ -78,7 +77,6 @@ impl LogNode {
             catalog_batch_id: metadata.catalog_batch_id,
             deferred_reports: Default::default(),
             sweep: Sweep::default(),
-            offloader: Offloader::new(now, settings.transfer_bytes),
         };
         node.context.raise_generations(
             metadata
@@ -138,9 +136,6 @@ impl LogNode {
         node.outdated.is_unverified_start = false;
         node.context.restore_admission(metadata.catalog_epoch);
         if let Some(cause) = unverified_cause {
-            // An old disk can refer to objects that a later generation has deleted.
-            let tails = &mut node.context.tails;
-            tails.set_suspects(now, tails.list_objects());
             node.update_all_replicas(|replica, context| replica.mark_unverified(context, cause));
             // The catalog may have added groups.
             node.hibernating.mark_unverified(&mut node.context, cause);

@@ -12,6 +12,7 @@ use super::hibernating_replica::Activity;
 use super::metadata::{ReplicaMetadata, encode_metadata};
 use crate::Action;
 use crate::archive::comparison::SegmentComparisons;
+use crate::archive::partial::ArchiveState;
 use crate::archive::uploader::Uploader;
 use crate::context::Context;
 use crate::disk_queue::Output;
@@ -48,13 +49,21 @@ impl Replica {
         metadata: ReplicaMetadata,
         stored_range: Option<Range<Lsn>>,
     ) -> Self {
+        let retained_lsn = stored_range
+            .as_ref()
+            .map(|range| metadata.get_retained_lsn(range.start));
         let ReplicaMetadata {
             spec,
             mut acceptor,
             extents,
             ..
         } = metadata;
-        let log = Log::new(context, index, &spec, stored_range, extents);
+        let log = Log::new(context, index, &spec, stored_range, retained_lsn, extents);
+        let archived_lsn = metadata.archived_lsn.max(match log.get_extents() {
+            [] => log.get_start_lsn(),
+            _ => log.get_retained_lsn(),
+        });
+        let comparisons = SegmentComparisons::new(spec.segment_size, &log);
         acceptor.end_lsn = log.get_flush_lsn();
         // A damaged disk can hold fewer bytes than were committed.
         acceptor.commit_lsn = acceptor
@@ -80,7 +89,8 @@ impl Replica {
                 .state_transfer
                 .map(|completed| Box::new(PeerStateTransfer::new(Some(completed)))),
             alarm: None,
-            comparisons: SegmentComparisons::new(spec.segment_size, &log),
+            archive: ArchiveState::new(context.now, archived_lsn, comparisons.store_compared_lsn),
+            comparisons,
             withheld_range: metadata.withheld_range.map(Box::new),
             log,
             page_durable_lsn: metadata.page_durable_lsn,
@@ -140,8 +150,8 @@ impl Replica {
             may_have_writer_claim: false,
             withheld_range: self.get_withheld_range(),
             hibernation_generation: None,
-            archived_lsn: Lsn::default(),
-            partial_range: None,
+            archived_lsn: self.archive.archived_lsn,
+            offloaded_range: Some(self.log.get_offloaded_range()).filter(|range| !range.is_empty()),
         }
     }
 
@@ -164,6 +174,7 @@ impl Replica {
             .count_shared_timeline(&self.spec.membership, -1);
         context.exclusion.count_shared_timeline(&membership, 1);
         self.spec.membership = membership;
+        self.schedule_sweep_after_move(context);
         self.request_maintenance();
         self.log.save_metadata(context);
         context.connect_members(&membership);

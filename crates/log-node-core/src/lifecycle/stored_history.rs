@@ -1,11 +1,11 @@
 //! What a disk says about the object store that it was used with.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use walbroker_catalog::{Catalog, CatalogPosition, ConsumerSpec, TimelineSpec};
-use walbroker_core::storage::{StoredState, TailId};
+use walbroker_core::storage::{StoredState, TailExtent};
 use walbroker_core::{CatalogVersion, ClusterId, Instant, Lsn, TermHistory, TimelineId};
 
 use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata, encode_metadata};
@@ -32,9 +32,8 @@ pub struct StoredReplica {
     pub spec: TimelineSpec,
     /// The committed bytes on the disk.
     pub committed_range: Range<Lsn>,
-    /// The LSNs of each offloaded extent, its object, and its offset there. The extents are
-    /// contiguous and end at the start of `committed_range`.
-    pub extents: Vec<(Range<Lsn>, TailId, u64)>,
+    /// The bytes before `committed_range` that are in tail objects.
+    pub extents: Vec<TailExtent>,
     /// The end of the log, or the start of the range that a disk of version 0.5.0 withholds.
     pub compared_lsn: Lsn,
     history: TermHistory,
@@ -131,58 +130,62 @@ impl StoredReplica {
             .max(self.discarded_lsn)
     }
 
-    /// Returns whether the disk and `tails` hold all of the segment `range`, committed or not.
-    pub fn has_segment(&self, range: &Range<Lsn>, tails: &BTreeSet<TailId>) -> bool {
-        range.end <= self.end_lsn
-            && self
-                .iter_lost_ranges(tails)
-                .all(|lost| lost.end <= range.start || range.end <= lost.start)
+    /// Returns whether the disk holds the end of the segment `range`, committed or not.
+    pub fn has_segment_end(&self, range: &Range<Lsn>) -> bool {
+        self.committed_range.start < range.end && range.end <= self.end_lsn
     }
 
-    /// Iterates over the bytes below the start of the disk that are in none of `tails`.
-    fn iter_lost_ranges(&self, tails: &BTreeSet<TailId>) -> impl Iterator<Item = Range<Lsn>> {
-        let first_lsn = self
-            .extents
-            .first()
-            .map_or(self.committed_range.start, |(extent, ..)| extent.start);
-        let lost_extents = self
-            .extents
-            .iter()
-            .filter(|(_, tail, _)| !tails.contains(tail));
-        std::iter::once(self.spec.start_lsn..first_lsn)
-            .chain(lost_extents.map(|(extent, ..)| extent.clone()))
+    /// Returns the parts of the segment `range` that are not on the disk. It omits bytes that no
+    /// replica has discarded.
+    pub fn find_gaps(&self, range: &Range<Lsn>) -> Vec<Range<Lsn>> {
+        let discarded_lsn = self.discarded_lsn.max(self.trimmed_lsn);
+        [
+            self.spec.start_lsn..self.committed_range.start,
+            self.committed_range.end..discarded_lsn,
+        ]
+        .into_iter()
+        .map(|gap| gap.start.max(range.start)..gap.end.min(range.end))
+        .filter(|gap| !gap.is_empty())
+        .collect()
     }
 
-    /// Returns the parts of the segment `range` that this replica cannot serve if the store lacks
-    /// that segment, and has only `tails`. It omits bytes that no replica has discarded.
-    pub fn find_gaps(&self, range: Range<Lsn>, tails: &BTreeSet<TailId>) -> Vec<Range<Lsn>> {
-        let gaps: Vec<_> = self
-            .iter_lost_ranges(tails)
-            .chain(std::iter::once(
-                self.committed_range.end..self.discarded_lsn.max(self.trimmed_lsn),
-            ))
-            .map(|gap| gap.start.max(range.start)..gap.end.min(range.end))
-            .filter(|gap| !gap.is_empty())
-            .collect();
-        // The replicas regard this segment as uploaded, so they discard the remainder of it too.
-        if !gaps.is_empty() && range.end <= self.trimmed_lsn {
-            vec![range]
-        } else {
-            gaps
-        }
+    /// Returns whether a replica regards the segment `range` as uploaded, and so discards all of it.
+    pub fn is_trimmed(&self, range: &Range<Lsn>) -> bool {
+        range.end <= self.trimmed_lsn
+    }
+
+    /// Returns the proven bytes of the segment `range` that are on this disk, and that a peer has discarded.
+    pub fn find_needed_range(&self, range: &Range<Lsn>) -> Range<Lsn> {
+        let end_lsns = [
+            self.committed_range.end,
+            self.compared_lsn,
+            self.discarded_lsn,
+        ];
+        range.start.max(self.committed_range.start)..end_lsns.into_iter().fold(range.end, Lsn::min)
     }
 }
 
 /// Returns the start of the first segment that a replica needs from no uploaded object. Its disk
 /// begins at `start_lsn`.
 fn find_trimmed_lsn(metadata: &ReplicaMetadata, start_lsn: Lsn) -> Lsn {
-    let first_lsn = metadata
-        .extents
-        .first()
-        .map_or(start_lsn, |extent| extent.range.start);
-    Lsn(first_lsn
+    Lsn(metadata
+        .get_retained_lsn(start_lsn)
         .0
         .next_multiple_of(metadata.spec.segment_size.to_bytes()))
+}
+
+/// Returns the extents of each replica that has any.
+pub fn list_tail_extents(
+    stored: &StoredState,
+) -> Result<BTreeMap<TimelineId, Vec<TailExtent>>, MetadataError> {
+    let mut timelines = BTreeMap::new();
+    for timeline in &stored.timelines {
+        let ReplicaMetadata { extents, .. } = decode_metadata(&timeline.metadata)?;
+        if !extents.is_empty() {
+            timelines.insert(timeline.timeline, extents);
+        }
+    }
+    Ok(timelines)
 }
 
 /// Describes the replicas on a disk.
@@ -206,11 +209,7 @@ pub fn list_stored_replicas(stored: &StoredState) -> Result<Vec<StoredReplica>, 
             trimmed_lsn: find_trimmed_lsn(&metadata, timeline.start_lsn),
             history: metadata.acceptor.history,
             peers: Vec::new(),
-            extents: metadata
-                .extents
-                .into_iter()
-                .map(|extent| (extent.range, extent.tail, extent.offset))
-                .collect(),
+            extents: metadata.extents,
         })
     });
     replicas.collect()
@@ -230,6 +229,7 @@ impl LogNode {
             let mut metadata: ReplicaMetadata = decode_metadata(&timeline.metadata)?;
             let trimmed_lsn = find_trimmed_lsn(&metadata, timeline.start_lsn);
             metadata.uploaded_lsn = metadata.uploaded_lsn.min(trimmed_lsn);
+            metadata.archived_lsn = Lsn::default();
             if let ConsumerSpec::Shard(_) = metadata.spec.consumer {
                 (metadata.page_durable_lsn, metadata.stream_claim) = (metadata.spec.start_lsn, 0);
             }

@@ -46,12 +46,12 @@ impl Replica {
                 })
     }
 
-    /// Returns whether an extent of `byte_count` is the first of its segment, or frees a useful part
+    /// Returns whether an offload of `byte_count` is the first of its segment, or frees a useful part
     /// of the disk or of what this replica may retain.
     pub(crate) fn is_offload_worthwhile(&self, context: &Context, byte_count: u64) -> bool {
         byte_count
             >= compute_min_offload_bytes(context.disk_usage.budget_bytes, context.replica_count)
-            || self.get_extents().is_empty()
+            || self.log.get_offloaded_range().is_empty()
             || self.get_retained_bytes() >= self.get_retention_limit(context, 0) / 2
     }
 

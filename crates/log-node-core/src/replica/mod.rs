@@ -17,6 +17,7 @@ use super::disk_queue::BatchNumber;
 use super::log::Log;
 use super::{Event, SessionId};
 use crate::archive::comparison::SegmentComparisons;
+use crate::archive::partial::ArchiveState;
 use crate::archive::uploader::Uploader;
 use crate::lifecycle::hibernating_replica::Activity;
 use crate::replication::catch_up::CatchUp;
@@ -76,6 +77,7 @@ pub(crate) struct Replica {
     pub(crate) streams: Streams,
 
     pub(crate) uploader: Uploader,
+    pub(crate) archive: ArchiveState,
     pub(crate) comparisons: SegmentComparisons,
     pub(crate) withheld_range: Option<Box<Range<Lsn>>>,
 }
@@ -159,6 +161,7 @@ impl Replica {
         self.sample_commit(context);
         self.advance_streams(context);
         self.maintain_upload(context);
+        self.schedule_archival(context);
     }
 
     /// Applies `update` to the acceptor, and queues the truncation and metadata that it implies.

@@ -8,7 +8,6 @@ use walbroker_core::{Lsn, NodeId, Term};
 
 use super::catch_up::{CatchUp, Priority};
 use super::state_transfer::skip_absent_member;
-use crate::archive::tail_table::TailState;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::{Event, SessionId};
@@ -329,10 +328,7 @@ impl Replica {
         let Some(reconciliation) = &self.reconciliation else {
             return;
         };
-        if reconciliation.is_complete(&self.acceptor)
-            && !self.has_tail(context, TailState::Suspect)
-            && !self.is_empty_after_loss()
-        {
+        if reconciliation.is_complete(&self.acceptor) && !self.is_empty_after_loss() {
             let promise = reconciliation.find_unanimous_promise();
             if let Some(promise) = promise {
                 self.acceptor.raise_promises(promise.term, promise);

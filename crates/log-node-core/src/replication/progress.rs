@@ -38,6 +38,7 @@ impl Replica {
     }
 
     pub(crate) fn build_state(&self, context: &Context) -> ReplicaState {
+        let partial_range = self.log.find_partial_range().unwrap_or_default();
         ReplicaState {
             progress: self.build_progress(),
             membership_version: self.spec.membership.version,
@@ -60,6 +61,8 @@ impl Replica {
             is_writer_active: self.get_writer_absence(context).is_none(),
             alarm: self.alarm,
             is_empty_after_loss: self.is_empty_after_loss(),
+            partial_start_lsn: partial_range.start,
+            partial_end_lsn: partial_range.end,
             exclusion: context.find_exclusion(&self.spec.membership),
             takeover: self.get_extended_state_transfer(context),
             grant_remaining_millis: self

@@ -10,10 +10,9 @@ use walbroker_core::protocol::{
 };
 
 use super::read_queue::{PendingRead, ReadPurpose};
-use crate::archive::tail_table::TailState;
 use crate::context::Context;
 use crate::replica::Replica;
-use crate::{Action, ReadPart, ReadPlan, SessionId, TaskId};
+use crate::{Action, ReadPlan, SessionId, TaskId};
 
 /// A stream sends this much from the cache without admission. Its credit bounds the total.
 const MAX_LIVE_BYTES: u64 = 16 << 10;
@@ -116,10 +115,8 @@ impl Replica {
             TaskId(context.allocate_id()),
             self.plan_read(read.get_admitted_range()),
         );
-        let is_suspect = |part: &ReadPart| matches!(part, ReadPart::Tail(tail, _) if context.tails.get_state(context.now, *tail) != TailState::Stored);
         // A peer's read is not passed on, because it could return to that peer.
-        let action = if plan.parts.iter().any(is_suspect) && !is_peer_session(context, read.session)
-        {
+        let action = if plan.has_tail() && !is_peer_session(context, read.session) {
             Action::ReadWithPeers {
                 task,
                 plan: plan.clone(),
@@ -179,7 +176,7 @@ impl Replica {
             .min(MAX_CHUNK_BYTES as u64);
         if range.start < self.log.get_start_lsn() {
             byte_count = byte_count.min(MAX_SEGMENTS_PER_READ * self.spec.segment_size.to_bytes());
-            let extents = self.get_extents();
+            let extents = self.log.get_extents();
             let first_index = extents.partition_point(|extent| extent.range.end <= range.start);
             if let Some(excess) = extents.get(first_index + MAX_EXTENTS_PER_READ) {
                 byte_count = byte_count.min(excess.range.start - range.start);

@@ -1,11 +1,12 @@
 //! Comparisons that complete after the log has changed.
 
+use walbroker_core::partial_segments::ArchiveOutcome;
 use walbroker_core::protocol::*;
 use walbroker_core::storage::StoredTimeline;
 use walbroker_core::{Lsn, SegmentIndex, Term, TermHistory};
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE};
-use super::tail_extents::{build_empty_metadata, start_node};
+use super::tail_conversion::{build_empty_metadata, start_node};
 use crate::*;
 
 const SEGMENT_BYTES: u64 = 16 << 20;
@@ -135,13 +136,14 @@ fn checkpointed_prefix_of_an_uploaded_segment_leaves_a_full_disk() {
                         segment,
                         outcome: UploadOutcome::Stored,
                     },
-                    Action::Offload { tail, .. } => {
+                    Action::Archive { task, plan, .. } => {
                         offload_count += 1;
-                        Completion::Offload {
-                            tail,
-                            is_stored: true,
-                            unreadable_indexes: Vec::new(),
-                        }
+                        let outcome = Some(ArchiveOutcome::Stored {
+                            end_lsn: plan.range.end,
+                            is_created: true,
+                            needs_sweep: false,
+                        });
+                        Completion::Archive { task, outcome }
                     }
                     _ => continue,
                 };

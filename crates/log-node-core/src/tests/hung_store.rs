@@ -7,7 +7,7 @@ use walbroker_core::storage::StoredTimeline;
 use walbroker_core::{Lsn, StreamEpoch, Term};
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE};
-use super::tail_extents::{build_empty_metadata, start_node};
+use super::tail_conversion::{build_empty_metadata, start_node};
 use crate::*;
 
 const TRIMMED_IDS: std::ops::Range<u128> = 2..300;

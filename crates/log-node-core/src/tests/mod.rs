@@ -23,6 +23,6 @@ mod slow_writes;
 mod states;
 mod stored_promises;
 mod subscriptions;
-mod tail_extents;
+mod tail_conversion;
 mod tenant_shares;
 mod tenants;

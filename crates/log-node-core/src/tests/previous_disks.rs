@@ -7,7 +7,7 @@ use walbroker_core::storage::StoredTimeline;
 use walbroker_core::{FormatLevel, Instant, Lsn, SegmentIndex, Term, TermHistory};
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE};
-use super::tail_extents::{build_empty_metadata, start_node};
+use super::tail_conversion::{build_empty_metadata, start_node};
 use crate::lifecycle::metadata::{ReplicaMetadata, decode_metadata, encode_metadata};
 use crate::{Action, Completion, LogNode, SessionId, UploadOutcome};
 

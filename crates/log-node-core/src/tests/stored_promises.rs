@@ -7,7 +7,7 @@ use walbroker_core::storage::{StoredTimeline, WriteOperation};
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term, TermHistory, WriterId};
 
 use super::fixture::*;
-use super::tail_extents::build_empty_metadata;
+use super::tail_conversion::build_empty_metadata;
 use crate::find_lost_lsn;
 use crate::lifecycle::metadata::{ReplicaMetadata, decode_metadata, encode_metadata};
 

@@ -89,14 +89,11 @@ async fn data_of_every_release_is_readable_before_and_after_the_format_upgrade()
         for spec in catalog.iter_timelines() {
             verify_timeline(&client, &directory, spec.id).await;
         }
-        wait_until("the tail objects are deleted", async || {
-            list_files(directory.join("store/tails")).is_empty()
-        })
-        .await;
 
         // Only the first timeline's replicas rewrite their metadata before the restart.
         let result = cluster.run_json_command(&["cluster", "upgrade"]).await;
         assert_eq!(result["format_level"], FormatLevel::LATEST.0);
+        wait_for_tail_deletion(&directory).await;
         let first_spec = catalog.iter_timelines().next().unwrap();
         verify_timeline(&client, &directory, first_spec.id).await;
         for node in cluster.iter_nodes_mut() {
@@ -107,6 +104,111 @@ async fn data_of_every_release_is_readable_before_and_after_the_format_upgrade()
         for spec in catalog.iter_timelines() {
             verify_timeline(&client, &directory, spec.id).await;
         }
+    }
+}
+
+async fn wait_for_tail_deletion(directory: &Path) {
+    wait_until("the tail objects are deleted", async || {
+        list_files(directory.join("store/tails")).is_empty()
+    })
+    .await;
+}
+
+/// Returns the running cluster of `archive` after the conversion of its tail objects, and a backup from before.
+async fn convert_tail_objects(archive: &Path) -> (TestCluster, PathBuf) {
+    let (mut cluster, directory) = create_cluster().await;
+    let (store, backup) = (directory.join("store"), directory.join("backup"));
+    fs::remove_dir_all(&store).unwrap();
+    run_tar(&directory, &["-xzf", archive.to_str().unwrap()]).await;
+    register_addresses(&cluster).await;
+    snapshot_directory(&store, &backup).unwrap();
+    for name in LOG_NODES.map(NodeName::LogNode) {
+        let arguments = &mut cluster.get_node_mut(name).arguments;
+        arguments.push("--archive-after=1s".into());
+    }
+    cluster.start_nodes().await.unwrap();
+    cluster.run_command(&["store", "verify"]).await;
+    cluster.run_command(&["cluster", "upgrade"]).await;
+    wait_for_tail_deletion(&directory).await;
+    (cluster, backup)
+}
+
+fn list_archives_with_tails() -> Vec<PathBuf> {
+    let versions = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
+    Vec::from(versions.map(|version| format!("{FIXTURE_DIRECTORY}/{version}.tar.gz").into()))
+}
+
+async fn start_and_verify(mut cluster: TestCluster) {
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    cluster.run_command(&["store", "verify"]).await;
+    for spec in client.get_catalog_client().get_catalog().iter_timelines() {
+        verify_timeline(&client, &cluster.get_settings().directory, spec.id).await;
+    }
+}
+
+#[tokio::test]
+async fn tail_objects_of_every_release_become_partial_segments_that_an_older_disk_reads_too() {
+    for archive in list_archives_with_tails() {
+        let (mut cluster, _) = convert_tail_objects(&archive).await;
+        cluster.stop_nodes().await.unwrap();
+        // This disk still refers to the deleted objects.
+        let node = cluster.get_node(NodeName::LogNode(LOG_NODES[0]));
+        fs::remove_dir_all(&node.data_directory).unwrap();
+        fs::remove_dir_all(&node.runtime_directory).unwrap();
+        run_tar(
+            &cluster.get_settings().directory,
+            &["-xzf", archive.to_str().unwrap(), "data/log-node-1"],
+        )
+        .await;
+        start_and_verify(cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn converted_bytes_are_recovered_from_the_tail_objects_of_an_earlier_backup() {
+    for (archive, is_former_member) in [(3, false), (4, false), (4, true)] {
+        let (mut cluster, backup) =
+            convert_tail_objects(&list_archives_with_tails()[archive]).await;
+        cluster.stop_nodes().await.unwrap();
+        if is_former_member {
+            // Node 1 finds its bytes only in the objects of other nodes.
+            fs::remove_dir_all(backup.join("tails/1")).unwrap();
+        }
+        restore_directory(&backup, &cluster.get_settings().directory.join("store")).unwrap();
+        let mut command = cluster
+            .get_node(NodeName::LogNode(LOG_NODES[0]))
+            .build_command();
+        command.arg("--recover-store");
+        let report = String::from_utf8(expect_success(command, b"").await).unwrap();
+        assert!(report.contains("no committed byte"), "{report}");
+        recover_store(&cluster).await;
+        start_and_verify(cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn nodes_keep_the_tail_objects_of_a_store_that_is_rolled_back_in_place() {
+    for archive in &list_archives_with_tails()[3..] {
+        let (mut cluster, backup) = convert_tail_objects(archive).await;
+        // The identity, the catalog and the write counters stay, so no node notices the rollback.
+        let store = cluster.get_settings().directory.join("store");
+        for prefix in ["tails", "segments"] {
+            restore_directory(&backup.join(prefix), &store.join(prefix)).unwrap();
+        }
+        cluster.stop_nodes().await.unwrap();
+        cluster.start_nodes().await.unwrap();
+        for name in LOG_NODES.map(NodeName::LogNode) {
+            wait_until("the node has examined its tail objects", async || {
+                assert_eq!(list_files(store.join("tails")).len(), LOG_NODES.len());
+                let log = fs::read_to_string(&cluster.get_node(name).log_path).unwrap();
+                log.matches("keeping tail objects").count() >= 2
+            })
+            .await;
+        }
+        cluster.stop_nodes().await.unwrap();
+        recover_store(&cluster).await;
+        start_and_verify(cluster).await;
     }
 }
 
@@ -375,7 +477,7 @@ async fn generate_fixture() {
     force_catalog_snapshot(&client, &directory).await;
     let mut models = [first_model, TimelineModel::create(&client, 2).await];
 
-    // Each log is, in LSN order, in a segment, a tail object, a run and a log file.
+    // Each log is, in LSN order, in a segment, a partial segment, a run and a log file.
     for model in &mut models {
         model.append_updates(&mut random, 110).await;
         let end_lsn = model.writer.get_commit_lsn();

@@ -388,12 +388,10 @@ async fn refused_large_append_is_reported_while_a_small_one_would_fit() {
     })
     .await;
     fixture.wait_until_healthy().await;
-    for prefix in [SEGMENTS_PREFIX, "tails/"] {
-        store.add_fault(FaultRule {
-            key_prefix: prefix.to_owned(),
-            ..FaultRule::new(StoreFault::Refusal)
-        });
-    }
+    store.add_fault(FaultRule {
+        key_prefix: SEGMENTS_PREFIX.to_owned(),
+        ..FaultRule::new(StoreFault::Refusal)
+    });
     fixture.fail_append(32 << 20).await;
     fixture.wait_for_finding(Cause::AppendsRefused, None).await;
     store.clear_faults();

@@ -13,13 +13,14 @@ pub(crate) fn cut_power(cluster: &mut TestCluster, node: NodeId) {
 }
 
 #[tokio::test]
-async fn deleted_tail_objects_are_replaced_from_a_peer() {
-    let mut cluster = TestCluster::start(|settings| {
-        (settings.store, settings.use_tls) = (None, true);
-        settings.log_node_arguments = vec!["--disk-budget=32MiB".to_owned()];
-    })
-    .await;
-    let (client, node) = (cluster.connect_client().await, NodeId(1));
+async fn deleted_partial_segments_are_replaced_from_a_peer() {
+    let mut cluster =
+        TestCluster::create(|settings| (settings.store, settings.use_tls) = (None, true)).await;
+    let node = NodeId(1);
+    let arguments = &mut cluster.get_node_mut(NodeName::LogNode(node)).arguments;
+    arguments.push("--disk-budget=32MiB".into());
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
     let content: Vec<u8> = (0..900_000).map(|_| rand::random()).collect();
     let timelines = (1..=22).map(TimelineId::from);
     for timeline in timelines.clone() {
@@ -35,7 +36,7 @@ async fn deleted_tail_objects_are_replaced_from_a_peer() {
         let writer = client.open_writer(timeline).await.unwrap();
         writer.append(content.clone()).await.unwrap();
     }
-    let directory = cluster.get_settings().directory.join("store/tails/1");
+    let directory = cluster.get_settings().directory.join("store/segments");
     wait_until("the node has offloaded bytes", async || {
         let node = cluster.get_node(NodeName::LogNode(node));
         let retained_bytes = node.fetch_metric("walbroker_log_node_retained_bytes").await;
@@ -53,7 +54,7 @@ async fn deleted_tail_objects_are_replaced_from_a_peer() {
         })
         .await;
     }
-    assert!(directory.exists());
+    cluster.run_command(&["store", "verify"]).await;
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Log nodes with full disks, damaged files and objects, and few descriptors.
 
+mod archival;
 mod removal;
 mod unreadable_bytes;
 
@@ -14,9 +15,9 @@ use walbroker_harness::store_service::{
     FaultRule, RequestMethod, StoreFault, StoreService, StoreServiceSettings,
 };
 use walbroker_local_cluster::NodeName;
-use walbroker_remote_store::keys::{SEGMENTS_PREFIX, format_tail_prefix, parse_segment_key};
+use walbroker_remote_store::keys::{SEGMENTS_PREFIX, parse_segment_key};
 
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, list_partials, wait_until};
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const ABSENT_CONSUMER: ConsumerSpec = ConsumerSpec::External(NodeId(5000));
@@ -125,7 +126,7 @@ async fn replace_all_disks(cluster: &mut TestCluster) {
 }
 
 #[tokio::test]
-async fn loss_of_every_disk_stops_every_timeline_and_a_bulk_repair_spares_those_with_segments() {
+async fn loss_of_every_disk_stops_every_timeline_and_a_bulk_repair_keeps_the_stored_bytes() {
     let mut cluster = create_cluster().await;
     cluster.start_nodes().await.unwrap();
     let client = cluster.connect_client().await;
@@ -142,7 +143,10 @@ async fn loss_of_every_disk_stops_every_timeline_and_a_bulk_repair_spares_those_
     })
     .await;
     replace_all_disks(&mut cluster).await;
-    for (flags, resumed_timelines) in [(&[][..], &[][..]), (&["--accept-loss"], &[short, empty])] {
+    for (flags, resumed_timelines) in [
+        (&[][..], &[][..]),
+        (&["--accept-loss"], &[stored, short, empty]),
+    ] {
         wait_for_lost_logs(&client, &[stored, short, empty, consumed]).await;
         let command = cluster
             .build_command(&[&["timeline", "repair", "--all-empty", "--json"], flags].concat());
@@ -153,7 +157,7 @@ async fn loss_of_every_disk_stops_every_timeline_and_a_bulk_repair_spares_those_
         assert_eq!(output.status.code(), Some(1), "{output:?}");
         let entries: Vec<serde_json::Value> = serde_json::from_slice(&output.stdout).unwrap();
         for (timeline, expected_error) in [
-            (stored, Some("up to LSN 32768")),
+            (stored, None),
             (consumed, Some("--consumer-lsn")),
             (short, None),
             (empty, None),
@@ -169,11 +173,12 @@ async fn loss_of_every_disk_stops_every_timeline_and_a_bulk_repair_spares_those_
             }
         }
     }
-    for timeline in [short, empty] {
+    read_log(&client, NODES[0], stored, 32 << 10).await;
+    for (timeline, lsn) in [(stored, Lsn(32 << 10)), (short, Lsn(0)), (empty, Lsn(0))] {
         let writer = client.open_writer(timeline).await.unwrap();
-        assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
+        assert_eq!(writer.append("record").await.unwrap(), lsn + 6);
     }
-    wait_for_lost_logs(&client, &[stored, consumed]).await;
+    wait_for_lost_logs(&client, &[consumed]).await;
 }
 
 /// Fails if a replica of `timelines` is verified before each has raised the alarm.
@@ -220,10 +225,16 @@ async fn expect_stop_with_offloaded_tail(offloading_nodes: &[NodeId]) {
     }
     replace_all_disks(&mut cluster).await;
     wait_for_lost_logs(&client, &[offloaded]).await;
-    let arguments = ["timeline", "repair", &offloaded.to_string(), "--end-lsn=0"];
+    let arguments = [
+        "timeline",
+        "repair",
+        &offloaded.to_string(),
+        "--end-lsn=10000",
+    ];
     cluster.run_command(&arguments).await;
+    read_log(&client, NODES[2], offloaded, 10_000).await;
     let writer = client.open_writer(offloaded).await.unwrap();
-    assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
+    assert_eq!(writer.append("record").await.unwrap(), Lsn(10_006));
 }
 
 #[tokio::test]
@@ -251,13 +262,14 @@ async fn peak_above_the_disk_budget_is_recorded() {
 }
 
 #[tokio::test]
-async fn truncated_and_corrupt_tail_objects_are_copied_from_a_peer() {
+async fn truncated_and_corrupt_partial_segments_are_copied_from_a_peer() {
     let mut cluster = create_cluster().await;
+    let holder = cluster.get_node_mut(NodeName::LogNode(NODES[2]));
+    *holder.arguments.last_mut().unwrap() = "--disk-budget=256MiB".into();
     cluster.start_nodes().await.unwrap();
     let client = cluster.connect_client().await;
     let timeline = create_log(&client, ConsumerSpec::NONE, 1 << 20, 10_000).await;
     create_log(&client, ABSENT_CONSUMER, 32 << 20, FILLER_BYTES).await;
-    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
     let damages: [fn(&Path); 2] = [
         |path| std::fs::write(path, "").unwrap(),
         |path| corrupt_byte(path, 100),
@@ -267,9 +279,11 @@ async fn truncated_and_corrupt_tail_objects_are_copied_from_a_peer() {
             fetch_metric(&cluster, node, "offloads_total").await > 0.0
         })
         .await;
-        (list_paths(store.join(format_tail_prefix(node))).filter(|path| path.is_file()))
-            .for_each(|path| damage(&path));
+        list_partials(&cluster, timeline)
+            .iter()
+            .for_each(|(path, _)| damage(path));
         read_log(&client, node, timeline, 10_000).await;
+        cluster.run_command(&["store", "verify"]).await;
     }
 }
 

@@ -534,7 +534,7 @@ async fn restored_store_suspends_the_nodes_and_is_recovered_from_their_disks() {
 }
 
 #[tokio::test]
-async fn bytes_after_a_lost_tail_object_survive_the_recovery_and_a_reboot() {
+async fn bytes_after_a_lost_partial_segment_survive_the_recovery_and_a_reboot() {
     const OFFLOADED_BYTES: u64 = 20 << 20;
     let mut cluster = TestCluster::start(|settings| {
         settings.store = None;
@@ -566,7 +566,15 @@ async fn bytes_after_a_lost_tail_object_survive_the_recovery_and_a_reboot() {
             .unwrap();
     }
     wait_until("every node offloads", async || {
-        (1..=3).all(|node| store.join(format!("tails/{node}")).exists())
+        for name in LOG_NODES {
+            let count = cluster
+                .get_node(name)
+                .fetch_metric("walbroker_log_node_offloads_total");
+            if count.await.unwrap() == 0.0 {
+                return false;
+            }
+        }
+        true
     })
     .await;
     cluster.stop_node(PAGE_SERVER).await.unwrap();

@@ -259,3 +259,24 @@ pub async fn expect_warning(command: std::process::Command, expected_message: &s
     );
     String::from_utf8(output.stdout).unwrap()
 }
+
+/// Returns the file and the range of each partial segment of `timeline`, in a directory store.
+pub fn list_partials(
+    cluster: &TestCluster,
+    timeline: walbroker_core::TimelineId,
+) -> Vec<(std::path::PathBuf, std::ops::Range<walbroker_core::Lsn>)> {
+    use walbroker_remote_store::keys::{format_partial_prefix, parse_partial_key};
+    let store = std::path::PathBuf::from(cluster.get_store_settings().store.unwrap());
+    let entries = std::fs::read_dir(store.join(format_partial_prefix(timeline)));
+    let paths = entries
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path());
+    paths
+        .filter_map(|path| {
+            let (_, range) = parse_partial_key(path.strip_prefix(&store).ok()?.to_str()?)?;
+            Some((path, range))
+        })
+        .collect()
+}

@@ -2,6 +2,7 @@
 
 mod postgres;
 mod replicas;
+mod tails;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

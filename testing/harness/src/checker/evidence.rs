@@ -65,7 +65,7 @@ pub(super) struct StoreEvidence {
     pub(super) manifest_creation_times: BTreeMap<(ShardId, u64), Micros>,
     /// The page server whose request created each manifest.
     pub(super) manifest_writers: BTreeMap<(ShardId, u64), NodeId>,
-    pub(super) offloaded_tail_bytes: u64,
+    pub(super) partial_bytes: u64,
     /// The bytes that were written to or read from checkpoints.
     pub(super) checkpoint_traffic_bytes: u64,
     pub(super) lags: Vec<Lag>,

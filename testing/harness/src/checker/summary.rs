@@ -174,11 +174,8 @@ fn build_segment_report(
         lease_changes_after_return: counts[Count::LeaseChangesAfterReturn],
         bytes_trimmed: counts[Count::TrimmedBytes],
         trim_lag_p99_ms: delays[Delay::TrimLag].get_quantile_ms(0.99),
-        tail_bytes_offloaded: evidence
-            .store
-            .as_ref()
-            .map(|store| store.offloaded_tail_bytes),
-        tail_bytes_final: store_usage.tail_bytes,
+        partial_bytes_stored: evidence.store.as_ref().map(|store| store.partial_bytes),
+        partial_bytes_final: store_usage.partial_bytes,
         checkpoint_traffic_ratio: evidence.store.as_ref().and_then(|store| {
             compute_ratio(
                 store.checkpoint_traffic_bytes as f64,

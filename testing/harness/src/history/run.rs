@@ -197,5 +197,5 @@ pub struct ResourceSample {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreUsage {
     pub checkpoint_bytes: u64,
-    pub tail_bytes: u64,
+    pub partial_bytes: u64,
 }

@@ -126,8 +126,8 @@ pub struct SegmentReport {
     /// Over all replicas.
     pub bytes_trimmed: u64,
     pub trim_lag_p99_ms: Option<f64>,
-    pub tail_bytes_offloaded: Option<u64>,
-    pub tail_bytes_final: u64,
+    pub partial_bytes_stored: Option<u64>,
+    pub partial_bytes_final: u64,
     pub checkpoint_bytes_final: u64,
     /// The bytes written to or read from checkpoints, over the acknowledged bytes.
     pub checkpoint_traffic_ratio: Option<f64>,

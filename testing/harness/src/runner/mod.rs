@@ -151,7 +151,7 @@ async fn wait_for_reclamation(fleet: &LocalFleet, coordinator: &Coordinator) -> 
             .unwrap_or(0);
         let sizes = [
             ("final_disk_mib", disk_bytes as f64 / f64::from(1 << 20)),
-            ("tail_bytes_final", usage.tail_bytes as f64),
+            ("partial_bytes_final", usage.partial_bytes as f64),
             ("checkpoint_bytes_final", usage.checkpoint_bytes as f64),
         ];
         if sizes.into_iter().all(is_within_bound) || coordinator.get_deadline() < get_time() {

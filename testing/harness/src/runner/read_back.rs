@@ -15,7 +15,7 @@ use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{MAX_CHUNK_BYTES, Refusal};
 use walbroker_core::{Lsn, NodeId, SegmentIndex};
 use walbroker_remote_store::keys::{
-    CHECKPOINTS_PREFIX, SEGMENTS_PREFIX, TAILS_PREFIX, parse_segment_key,
+    CHECKPOINTS_PREFIX, SEGMENTS_PREFIX, parse_partial_key, parse_segment_key,
 };
 use walbroker_remote_store::{CatalogClient, RemoteStore};
 
@@ -156,14 +156,16 @@ impl Coordinator {
 
     pub(super) async fn measure_store(&self) -> Result<StoreUsage> {
         let store = self.client.get_catalog_client().get_store();
-        let sum_bytes = async |prefix| {
+        let sum_bytes = async |prefix, is_counted: fn(&str) -> bool| {
             let objects =
                 retry_store_request(&OnceLock::new(), || store.list_objects(prefix)).await?;
-            anyhow::Ok(objects.iter().map(|object| object.byte_count).sum())
+            let objects = objects.iter().filter(|object| is_counted(&object.key));
+            anyhow::Ok(objects.map(|object| object.byte_count).sum())
         };
         Ok(StoreUsage {
-            checkpoint_bytes: sum_bytes(CHECKPOINTS_PREFIX).await?,
-            tail_bytes: sum_bytes(TAILS_PREFIX).await?,
+            checkpoint_bytes: sum_bytes(CHECKPOINTS_PREFIX, |_| true).await?,
+            partial_bytes: sum_bytes(SEGMENTS_PREFIX, |key| parse_partial_key(key).is_some())
+                .await?,
         })
     }
 }

@@ -4,25 +4,17 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use walbroker_catalog::NodeState;
-use walbroker_core::storage::{DeletionIntent, TailId, TailListing};
-use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex};
+use walbroker_core::partial_segments::PartialStore;
+use walbroker_core::{Lsn, NodeId, SegmentIndex};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
-use walbroker_remote_store::keys::{SEGMENTS_PREFIX, format_segment_prefix, parse_segment_key};
+use walbroker_remote_store::keys::{
+    SEGMENTS_PREFIX, format_segment_prefix, format_tail_prefix, parse_segment_key,
+};
 use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings};
 
 use crate::fixture::{
     Fixture, PAGE_SERVERS, build_registration, build_requests, create_cluster, generate_bytes,
-    open_client, wait_until,
-};
-
-const TAIL: TailId = TailId {
-    generation: Generation(1),
-    boot_count: 1,
-    sequence: 1,
-};
-const INTENT: DeletionIntent = DeletionIntent {
-    tail: TAIL,
-    generation: Generation(1),
+    wait_until,
 };
 
 async fn upload_segments(store: &RemoteStore, timelines: std::ops::Range<u128>) {
@@ -45,7 +37,7 @@ async fn list_timelines(store: &RemoteStore) -> Vec<u128> {
 #[tokio::test]
 async fn full_sweep_deletes_late_uploads_and_nothing_else() {
     let fixture = Fixture::new();
-    for store in fixture.open_all_stores() {
+    for (store_index, store) in fixture.open_all_stores().into_iter().enumerate() {
         let client = create_cluster(&store).await;
         client
             .create_timelines(&build_requests(0..3))
@@ -63,23 +55,33 @@ async fn full_sweep_deletes_late_uploads_and_nothing_else() {
             .unwrap();
         // Timeline 3 and node 111 stand for entries that are newer than the collector's catalog.
         upload_segments(&store, 0..4).await;
-        for node in [1, 11, 111] {
-            store
-                .put_tail(NodeId(node), TAIL, generate_bytes(1, 10), Vec::new())
-                .await
-                .unwrap();
+        // No release writes a tail object any more, so only the directory gets some.
+        let tail_paths = [1, 11, 111].map(|node| {
+            let prefix = format_tail_prefix(NodeId(node));
+            fixture
+                .directory
+                .path()
+                .join(format!("store/{prefix}1-1-1.v1"))
+        });
+        let is_directory = store_index == 0;
+        for path in tail_paths.iter().filter(|_| is_directory) {
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, "data").unwrap();
         }
+        let partials = store.get_partials(1.into(), 1024.try_into().unwrap());
+        partials
+            .store_range(Lsn(1024), generate_bytes(1, 10))
+            .await
+            .unwrap();
         let prefix = format_segment_prefix(1.into());
         let object_count = store.list_objects(&prefix).await.unwrap().len();
-        assert_eq!(client.collect_garbage().await.unwrap(), object_count + 1);
+        assert_eq!(
+            client.collect_garbage().await.unwrap(),
+            object_count + usize::from(is_directory)
+        );
         assert_eq!(store.list_objects(&prefix).await.unwrap(), []);
         assert_eq!(list_timelines(&store).await, [0, 2, 3]);
-        for (node, tail_count) in [(1, 1), (11, 0), (111, 1)] {
-            assert_eq!(
-                store.list_tails(NodeId(node)).await.unwrap().tails.len(),
-                tail_count
-            );
-        }
+        assert_eq!(tail_paths.map(|path| path.exists()), [true, false, true]);
     }
 }
 
@@ -134,43 +136,6 @@ async fn restarted_collector_sweeps_a_deleted_timeline_but_not_one_that_left_its
     })
     .await;
     assert_eq!(list_timelines(&store).await.len(), 3);
-}
-
-#[tokio::test]
-async fn only_the_current_generation_deletes_a_tail_object() {
-    let (fixture, node) = (Fixture::new(), NodeId(1));
-    for store in fixture.open_all_stores() {
-        let client = create_cluster(&store).await;
-        let register_generation = || client.register_generation(build_registration(node.0));
-        assert_eq!(register_generation().await.unwrap(), INTENT.generation);
-        let stale_client = open_client(&store, CatalogScope::Node(node)).await;
-        store
-            .put_tail(node, TAIL, generate_bytes(1, 10), Vec::new())
-            .await
-            .unwrap();
-        let generation = register_generation().await.unwrap();
-
-        stale_client.delete_tail(node, INTENT).await.unwrap();
-        assert_eq!(
-            store.delete_fulfilled_intents(node).await.unwrap().tails,
-            [TAIL]
-        );
-        assert_eq!(store.list_tails(node).await.unwrap().intents, [INTENT]);
-
-        let intent = DeletionIntent {
-            generation,
-            ..INTENT
-        };
-        client.delete_tail(node, intent).await.unwrap();
-        assert_eq!(
-            store.delete_fulfilled_intents(node).await.unwrap().tails,
-            []
-        );
-        assert_eq!(
-            store.list_tails(node).await.unwrap(),
-            TailListing::default()
-        );
-    }
 }
 
 /// Starts a collector for `timeline_count` timelines.
@@ -244,8 +209,10 @@ async fn node_with_the_store_of_another_cluster_neither_deletes_nor_reads_its_lo
     let other_store = fixture.open_store("other");
     create_cluster(&other_store).await;
     upload_segments(&other_store, 0..1).await;
-    other_store
-        .put_tail(node, TAIL, data.clone(), Vec::new())
+    let range = Lsn(1024)..Lsn(1034);
+    let other_partials = other_store.get_partials(0.into(), 1024.try_into().unwrap());
+    other_partials
+        .store_range(range.start, data.clone())
         .await
         .unwrap();
 
@@ -254,27 +221,46 @@ async fn node_with_the_store_of_another_cluster_neither_deletes_nor_reads_its_lo
         .service
         .add_fault(FaultRule::new(StoreFault::Refusal));
     let store = fixture.open_store("node");
-    let client = open_node(store.clone()).await.unwrap();
+    let _client = open_node(store.clone()).await.unwrap();
     fixture.service.clear_faults();
     let segment_size = 1024.try_into().unwrap();
+    let partials = store.get_partials(0.into(), segment_size);
     for result in [
         store
             .read_segment_range(0.into(), segment_size, Lsn(0)..Lsn(1))
             .await
             .map(drop),
-        store.read_tail_range(node, TAIL, 0..10).await.map(drop),
-        client.delete_tail(node, INTENT).await,
+        partials.read_range(range.clone()).await.map(drop),
+        partials.delete_partials(vec![range.clone()]).await,
     ] {
         assert!(
             matches!(result, Err(StoreError::WrongStore { .. })),
             "{result:?}"
         );
     }
-    assert_eq!(
-        other_store
-            .read_tail_range(node, TAIL, 0..10)
-            .await
-            .unwrap(),
-        data
-    );
+    assert_eq!(other_partials.read_range(range).await.unwrap(), data);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_partial_segment_that_lands_minutes_after_the_deletion_is_swept() {
+    let fixture = Fixture::new();
+    let directory = fixture.directory.path().join("store");
+    let [store, other_handle] =
+        [(); 2].map(|()| RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap());
+    let collector = start_collector(&fixture, &store, 1).await;
+    let [partials, other_partials] =
+        [&store, &other_handle].map(|store| store.get_partials(0.into(), 1024.try_into().unwrap()));
+    let (range, data) = (Lsn(0)..Lsn(10), generate_bytes(1, 10));
+    // A file in place of the directory fails the PUT.
+    std::fs::write(directory.join("segments"), "").unwrap();
+    partials
+        .create_partial(range.clone(), data.clone())
+        .await
+        .unwrap_err();
+    std::fs::remove_file(directory.join("segments")).unwrap();
+    collector.delete_timelines(&[0.into()]).await.unwrap();
+    sleep(Duration::from_secs(600)).await;
+    assert!(other_partials.create_partial(range, data).await.unwrap());
+    sleep(Duration::from_secs(32)).await;
+    assert_eq!(partials.list_partials().await.unwrap(), []);
 }

@@ -10,5 +10,6 @@ mod garbage;
 mod history;
 mod identity;
 mod objects;
+mod partials;
 mod snapshots;
 mod validation;

@@ -1,12 +1,11 @@
-//! Segments and tails on each kind of store.
+//! Segments on each kind of store.
 
 use futures::future::join_all;
-use walbroker_core::storage::{DeletionIntent, TailId};
-use walbroker_core::{Generation, Lsn, NodeId, SegmentIndex, SegmentSize};
+use walbroker_core::{Lsn, SegmentIndex, SegmentSize};
 use walbroker_remote_store::keys::{SEGMENTS_PREFIX, format_segment_key, parse_segment_key};
 use walbroker_remote_store::{CreateOutcome, RemoteStore, StoreError, StoreSettings};
 
-use crate::fixture::{Fixture, TIMELINE, create_cluster, generate_bytes};
+use crate::fixture::{Fixture, TIMELINE, generate_bytes};
 
 #[tokio::test]
 async fn segments_are_raw_bytes_and_any_range_is_readable() {
@@ -111,45 +110,6 @@ async fn listing_spans_pages() {
         .filter_map(|object| parse_segment_key(&object.key))
         .collect();
     assert_eq!(listed, expected);
-}
-
-#[tokio::test]
-async fn tails_are_read_listed_and_deleted_per_node() {
-    let fixture = Fixture::new();
-    let data = generate_bytes(1, 10_000);
-    let ids = [2, 10].map(|sequence| TailId {
-        generation: Generation(3),
-        boot_count: 4,
-        sequence,
-    });
-    for store in fixture.open_all_stores() {
-        for (node, id) in [(1, ids[0]), (1, ids[1]), (1, ids[1]), (11, ids[0])] {
-            store
-                .put_tail(NodeId(node), id, data.clone(), Vec::new())
-                .await
-                .unwrap();
-        }
-        let part = store.read_tail_range(NodeId(1), ids[1], 4000..10_000).await;
-        assert_eq!(part.unwrap(), data[4000..]);
-        assert!(
-            store
-                .read_tail_range(NodeId(1), ids[1], 9000..10_001)
-                .await
-                .is_err()
-        );
-        let list_tails = async |node| store.list_tails(NodeId(node)).await.unwrap().tails;
-        assert_eq!(list_tails(1).await, ids);
-        let client = create_cluster(&store).await;
-        let intent = DeletionIntent {
-            tail: ids[0],
-            generation: Generation(3),
-        };
-        for _ in 0..2 {
-            client.delete_tail(NodeId(1), intent).await.unwrap();
-        }
-        assert_eq!(list_tails(1).await, [ids[1]]);
-        assert_eq!(list_tails(11).await, [ids[0]]);
-    }
 }
 
 #[tokio::test]

@@ -1,11 +1,9 @@
 //! Convergence: without faults and writes, all work finishes and nothing is left behind.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use walbroker_catalog::TimelineSpec;
-use walbroker_core::{Lsn, NodeId};
-use walbroker_log_node_core::list_stored_replicas;
+use walbroker_core::NodeId;
 
 use crate::process::{BrokerProcess, LogNodeProcess, PageServerProcess, SubscriberProcess};
 use crate::timeline::round_to_segment;
@@ -14,7 +12,7 @@ use crate::{BROKERS, LOG_NODES, PAGE_SERVERS, SUBSCRIBER, Simulation, WRITERS};
 /// P2's limit, which also covers reconciliation, streaming and trimming here.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Unreferenced tail objects are found by a listing every 30 s.
+/// A sweep follows a failed request within 30 s.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(70);
 
 impl Simulation {
@@ -28,6 +26,10 @@ impl Simulation {
         self.wait_for_absence(CONVERGENCE_TIMEOUT, Self::find_unfinished_work);
         let seconds = (self.world.now - start_time).as_secs();
         (self.world.coverage).count_path(&format!("convergence.{seconds:02}_s"));
+        if self.has_archival_within(CONVERGENCE_TIMEOUT) {
+            self.wait_for_absence(CONVERGENCE_TIMEOUT, Self::find_unarchived_timeline);
+            self.world.coverage.count_path("partial.archival_checked");
+        }
         self.wait_for_absence(CLEANUP_TIMEOUT, |simulation| {
             simulation
                 .find_leak()
@@ -165,30 +167,9 @@ impl Simulation {
                 ));
             }
         }
-        for (&(node, tail), object) in
-            (world.store.tails.iter()).filter(|(key, _)| is_running(key.0))
-        {
-            let replicas = list_stored_replicas(&world.disks[&node].to_stored_state());
-            let is_needed = replicas.expect("stored metadata").iter().any(|replica| {
-                let timeline = replica.spec.id;
-                let is_only_copy = |range: &Range<Lsn>| {
-                    range.end > self.get_stored_lsn(timeline)
-                        && range.end <= self.get_disk_range(node, timeline).start
-                        && object.ranges.iter().any(|(owner, stored)| {
-                            *owner == timeline
-                                && stored.start <= range.start
-                                && range.end <= stored.end
-                        })
-                };
-                is_member(node, timeline)
-                    && (replica.extents.iter())
-                        .any(|(range, id, _)| *id == tail && is_only_copy(range))
-            });
-            if !is_needed {
-                return Some(format!(
-                    "an unused tail object remains: {tail:?} of node {node}"
-                ));
-            }
+        let mut specs = world.catalog.iter_timelines();
+        if let Some(problem) = specs.find_map(|spec| self.find_superseded_partial(&spec)) {
+            return Some(problem);
         }
         let brokers = BROKERS
             .iter()

@@ -4,6 +4,7 @@ mod convergence;
 mod expiry;
 mod hibernation;
 mod pages;
+mod partials;
 mod promises;
 mod reports;
 mod retention;
@@ -61,6 +62,14 @@ pub(crate) struct History {
     pub(crate) corrupted_timelines: BTreeSet<TimelineId>,
     /// The timelines of which the store has lost an uploaded segment.
     pub(crate) incomplete_timelines: BTreeSet<TimelineId>,
-    /// The nodes whose tail objects the store has lost.
-    pub(crate) nodes_with_lost_tails: BTreeSet<NodeId>,
+    pub(crate) timelines_with_lost_partials: BTreeSet<TimelineId>,
+    /// Where an operator has resumed each timeline from the store.
+    pub(crate) resumed_lsns: FxHashMap<TimelineId, Lsn>,
+}
+
+impl History {
+    pub(crate) fn forget_leases(&mut self) {
+        self.lease_holders.clear();
+        self.last_grants.clear();
+    }
 }

@@ -121,36 +121,26 @@ impl World {
     fn check_trim(&self, node: NodeId, timeline: TimelineId, lsn: Lsn) {
         let checkpoint_lsn = self.store.manifests[&timeline].lsn;
         assert!(
-            lsn <= checkpoint_lsn,
+            lsn <= checkpoint_lsn || Some(&lsn) <= self.history.resumed_lsns.get(&timeline),
             "P1: node {node} trims {timeline} to {lsn}, past the checkpoint at {checkpoint_lsn}"
         );
         self.check_remote_prefix(node, timeline, lsn);
     }
 
-    /// Checks that the segments and the node's tail objects hold everything below `lsn`.
+    /// Checks that segments and partial segments hold everything below `lsn`.
     pub(crate) fn check_remote_prefix(&self, node: NodeId, timeline: TimelineId, lsn: Lsn) {
-        // A successor deletes the objects of a replaced machine.
-        let stored_lsn = self.find_stored_lsn(timeline);
-        let is_exempt =
-            self.is_superseded(node) || self.history.nodes_with_lost_tails.contains(&node);
-        let Some(mut stored_lsn) = stored_lsn.filter(|_| !is_exempt) else {
+        let is_exempt = self
+            .history
+            .timelines_with_lost_partials
+            .contains(&timeline);
+        let Some(stored_lsn) = self.find_stored_lsn(timeline).filter(|_| !is_exempt) else {
             return;
         };
-        let tails = self.store.tails.iter().filter(|(key, _)| key.0 == node);
-        let ranges = tails
-            .flat_map(|(_, object)| &object.ranges)
-            .filter(|entry| entry.0 == timeline);
-        while stored_lsn < lsn {
-            let Some((_, range)) = ranges
-                .clone()
-                .find(|(_, range)| range.contains(&stored_lsn))
-            else {
-                panic!(
-                    "P2: node {node} discards {timeline} below {lsn}, but the object store ends at {stored_lsn}"
-                );
-            };
-            stored_lsn = range.end;
-        }
+        let stored_lsn = self.find_archived_lsn(timeline, stored_lsn);
+        assert!(
+            lsn <= stored_lsn,
+            "P2: node {node} discards {timeline} below {lsn}, but the object store ends at {stored_lsn}"
+        );
     }
 
     fn has_committed_suffix(&self, node: NodeId, timeline: TimelineId) -> bool {

@@ -17,12 +17,12 @@ use super::progress::ProgressClient;
 use super::replacement::ReplacementDriver;
 use super::retention::RetentionDriver;
 use super::sessions::SessionPool;
-use super::tasks::{build_completion, start_task};
+use super::tasks::{build_completion, continue_partial_task, start_task};
 use super::{Environment, Input, Process};
 use crate::StartupStep;
 use crate::checker::{StreamEpochs, UnconfirmedReads};
 use crate::network::{Packet, Socket};
-use crate::store::{StoreReply, StoreRequest};
+use crate::store::StoreRequest;
 
 pub(crate) struct LogNodeProcess {
     pub(crate) node: LogNode,
@@ -180,6 +180,7 @@ impl LogNodeProcess {
                 let peers = SessionPool::new(self.node.get_session_options());
                 std::mem::replace(&mut self.peers, peers).close_sockets(environment);
             }
+            Action::DeleteTails => {}
             Action::RefreshCatalog => self.catalog.needs_refresh = true,
             Action::RegisterTimeline(timeline, tenant, consumer) => self
                 .progress
@@ -302,14 +303,12 @@ impl Process for LogNodeProcess {
                 environment.world.check_hibernating_replicas(id, &self.node);
             }
             Input::Task(action) => start_task(environment, action),
-            Input::StoreReply(StoreRequest::PutIntent(_, intent), StoreReply::Success)
-                if !environment.world.is_superseded(id) =>
-            {
-                let request = StoreRequest::DeleteTail(id, intent.tail);
-                environment
-                    .world
-                    .send_store_request(environment.id, request);
-            }
+            Input::StoreReply(
+                StoreRequest::PutPartial(task, _)
+                | StoreRequest::ReadPartials(task, _)
+                | StoreRequest::DeletePartials(task, _),
+                reply,
+            ) => continue_partial_task(environment, task, reply),
             Input::StoreReply(request, reply) => {
                 // A commit also reads the catalog.
                 self.catalog.needs_refresh |= matches!(request, StoreRequest::CommitChanges(_));

@@ -1,15 +1,42 @@
 //! The actions of a log node that wait for its disk or the object store.
 
 use walbroker_catalog::{AdmissionChange, Change};
-use walbroker_core::storage::DeletionIntent;
+use walbroker_core::TimelineId;
 use walbroker_log_node_core::{Action, Completion, UploadOutcome, WrittenSegment};
 
 use super::{Environment, Input};
-use crate::store::{StoreReply, StoreRequest, TailObject};
+use crate::partials::{PartialRequest, PartialTask, Procedure};
+use crate::store::{StoreReply, StoreRequest};
 
 /// Reads the task's bytes, and then either completes it or sends its store request.
 pub(super) fn start_task(environment: &mut Environment<'_>, action: Action) {
-    match build_request(environment, action) {
+    let request = build_request(environment, action);
+    continue_task(environment, request)
+}
+
+/// Sends the next request of `task`, which has got `reply`, or completes it.
+pub(super) fn continue_partial_task(
+    environment: &mut Environment<'_>,
+    mut task: PartialTask,
+    reply: StoreReply,
+) {
+    let request = match reply {
+        StoreReply::Partial(reply) => {
+            task.replies.push(reply);
+            task.advance_task()
+        }
+        _ => Err(task.to_failure()),
+    };
+    continue_task(environment, request)
+}
+
+fn continue_task(environment: &mut Environment<'_>, request: Result<StoreRequest, Completion>) {
+    if let Ok(StoreRequest::PutPartial(task, PartialRequest::Create(range, data))) = &request {
+        environment.world.check_partial(task.timeline, range, data);
+        let coverage = &mut environment.world.coverage;
+        coverage.count_variant("partial_put", &task.procedure);
+    }
+    match request {
         Ok(request @ (StoreRequest::VerifySegment(..) | StoreRequest::DelegateComparison(..))) => {
             environment
                 .world
@@ -80,34 +107,26 @@ fn build_request(
                 Ok(StoreRequest::CompareSegment(timeline, segment, data))
             }
         }
-        Action::Offload { tail, plans } => {
-            let (mut data, mut ranges, mut unreadable_indexes) =
-                (Vec::new(), Vec::new(), Vec::new());
-            for (index, plan) in plans.iter().enumerate() {
-                if let Some(part) = world.read_or_fetch_plan(node, plan) {
-                    data.extend(part);
-                    ranges.push((plan.timeline, plan.range.clone()));
-                } else if plan.has_tail() && unreadable_indexes.len() + 1 < plans.len() {
-                    data.resize(data.len() + plan.get_byte_count() as usize, 0);
-                    unreadable_indexes.push(index);
-                } else {
-                    return Err(Completion::Offload {
-                        tail,
-                        is_stored: false,
-                        unreadable_indexes,
-                    });
-                }
-            }
-            let data = data.into();
-            Ok(StoreRequest::PutTail(
-                node,
-                tail,
-                TailObject {
-                    data,
-                    ranges,
-                    unreadable_indexes,
-                },
-            ))
+        Action::Archive { task, plan, mode } => {
+            let outcome = None;
+            let data = world
+                .read_or_fetch_plan(node, &plan)
+                .ok_or(Completion::Archive { task, outcome })?;
+            start_procedure(
+                plan.timeline,
+                Procedure::Archive(task, plan.range.start, data, mode),
+            )
+        }
+        Action::SweepPartials {
+            timeline,
+            segment_size,
+        } => start_procedure(timeline, Procedure::Sweep(segment_size)),
+        Action::Audit(plan) => {
+            let is_found = world.read_or_fetch_plan(node, &plan).is_some();
+            Err(Completion::Audit {
+                timeline: plan.timeline,
+                is_found: (is_found || world.draw_store_success(node)).then_some(is_found),
+            })
         }
         Action::ExcludeNodes(nodes) => {
             let unix_seconds = world.now.as_secs();
@@ -125,17 +144,18 @@ fn build_request(
             written.timeline,
             written.segment,
         )),
-        Action::ListTails => Ok(StoreRequest::ListTails(node)),
         Action::ProbeStore => Ok(StoreRequest::Probe),
-        Action::DeleteTail(tail) => {
-            let generation = world.disks[&node].marker.expect("the node is running");
-            Ok(StoreRequest::PutIntent(
-                node,
-                DeletionIntent { tail, generation },
-            ))
-        }
         action => panic!("node {node} has the unexpected action {action:?}"),
     }
+}
+
+fn start_procedure(timeline: TimelineId, procedure: Procedure) -> Result<StoreRequest, Completion> {
+    let task = PartialTask {
+        timeline,
+        procedure,
+        replies: Vec::new(),
+    };
+    task.advance_task()
 }
 
 pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Option<Completion> {
@@ -172,16 +192,7 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
             segment,
             outcome,
         }),
-        (&StoreRequest::PutTail(_, tail, ref object), _) => Some(Completion::Offload {
-            tail,
-            is_stored: is_success,
-            unreadable_indexes: object.unreadable_indexes.clone(),
-        }),
-        (StoreRequest::ListTails(_), StoreReply::Tails(tails)) => {
-            Some(Completion::ListTails(Some(tails)))
-        }
         (StoreRequest::CommitChanges(_), _) => Some(Completion::ChangeAdmission),
-        (StoreRequest::ListTails(_), _) => Some(Completion::ListTails(None)),
         (StoreRequest::Probe, _) => Some(Completion::ProbeStore {
             is_writable: is_success,
         }),

@@ -5,7 +5,6 @@ use std::time::Duration;
 use walbroker_core::TimelineId;
 
 use super::RandomRun;
-use crate::SimulationSettings;
 
 /// Adds hibernation to the kind of run that the other bits of a seed select.
 pub const HIBERNATION_SEED_BIT: u64 = 1 << 40;
@@ -29,13 +28,10 @@ impl RandomRun {
         world.settings.has_hibernation() && !phase.is_multiple_of(PHASE_COUNT)
     }
 
-    /// Offloaded bytes and a subscriber's streams keep a replica awake.
+    /// A subscriber's streams keep a replica awake.
     pub(super) fn check_hibernation(&mut self, has_subscriber: bool) {
         let settings = &self.simulation.world.settings;
-        if settings.has_hibernation()
-            && !has_subscriber
-            && settings.disk_budget_bytes == SimulationSettings::default().disk_budget_bytes
-        {
+        if settings.has_hibernation() && !has_subscriber {
             self.simulation.check_hibernation();
             self.simulation
                 .world

@@ -88,6 +88,8 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
         page_memory_bytes: has_pages.then(|| draw_item(&mut rng, &PAGE_MEMORY_SIZES)),
         ..draw_settings(&mut rng, faulty_node.is_none())
     };
+    // The shortest archives between the appends of a live writer.
+    settings.log_node.archive_after = Duration::from_secs([1, 4, 20, 300, 2][seed as usize % 5]);
     let is_stressed = STRESS_SEEDS.contains(&seed);
     if is_stressed {
         settings.log_node.transfer_bytes = 4 * SEGMENT_BYTES;

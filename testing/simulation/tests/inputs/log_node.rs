@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use walbroker_catalog::{Catalog, Change, NodeRegistration, TimelineRequest};
 use walbroker_core::links::LinkEvent;
+use walbroker_core::partial_segments::ArchiveOutcome;
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_core::protocol::{Hello, Response, SessionRole};
 use walbroker_core::storage::{StoredState, StoredTimeline, WriteOperation};
@@ -244,12 +245,15 @@ impl Driver<'_> {
                     segment,
                     outcome: input.take_value(),
                 },
-                Action::Offload { tail, .. } => Completion::Offload {
-                    tail,
-                    is_stored: input.take_value(),
-                    unreadable_indexes: Vec::new(),
-                },
-                Action::ListTails => Completion::ListTails(Some(Default::default())),
+                Action::Archive { task, plan, .. } => {
+                    let outcome = ArchiveOutcome::Stored {
+                        end_lsn: plan.range.end,
+                        is_created: input.take_value(),
+                        needs_sweep: input.take_value(),
+                    };
+                    let outcome = Some(outcome).filter(|_| input.take_value());
+                    Completion::Archive { task, outcome }
+                }
                 Action::ProbeStore => Completion::ProbeStore {
                     is_writable: input.take_value(),
                 },

@@ -236,6 +236,8 @@ impl Replica {
             takeover: None,
             alarm: None,
             is_empty_after_loss: false,
+            partial_start_lsn: Lsn(0),
+            partial_end_lsn: Lsn(0),
         }
     }
 }

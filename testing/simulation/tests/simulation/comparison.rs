@@ -39,7 +39,10 @@ fn start_scenarios() -> [(Simulation, Lsn); 3] {
         (start_with_offloaded_tails(), 0),
     ]
     .map(|(mut simulation, later_segment_count)| {
+        let backup = simulation.back_up_partials();
         let end_lsn = trim_beside_absent_node(&mut simulation, later_segment_count);
+        // A backup that lacks the segment has the objects that the segment has replaced.
+        simulation.restore_partials(&backup);
         (simulation, end_lsn)
     })
 }

@@ -4,7 +4,6 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use walbroker_catalog::Change;
-use walbroker_core::storage::MAX_PUT_DELAY;
 use walbroker_core::{Lsn, Replacement};
 use walbroker_simulation::*;
 
@@ -65,37 +64,4 @@ fn late_removal_spares_a_replica_that_has_joined_again() {
     simulation.run_seconds(2);
     simulation.check_recovery();
     assert_eq!(simulation.get_disk_range(node, TIMELINE), Lsn(0)..Lsn(200));
-}
-
-#[test]
-fn offload_that_lands_after_the_deletion_is_deleted() {
-    let node = MEMBERS[0];
-    let interruptions: [fn(&mut Simulation); 3] = [
-        |_| {},
-        |simulation| simulation.restart_node(MEMBERS[0], Shutdown::Crash),
-        |simulation| assert!(simulation.lose_disk(MEMBERS[0], DiskLoss::Restore)),
-    ];
-    for interrupt_node in interruptions {
-        for delay in [Duration::from_secs(10), MAX_PUT_DELAY] {
-            let mut simulation = start_scenario_with(SimulationSettings {
-                disk_budget_bytes: 1500,
-                ..SimulationSettings::default()
-            });
-            simulation.add_fault(Fault::Store(node, StoreFault::Latency(delay)));
-            simulation.commit_bytes(900);
-            simulation.run_seconds(3);
-            simulation.snapshot_disk(node);
-            assert!(simulation.commit_change(Change::DeleteTimeline(TIMELINE)));
-            simulation.heal_fleet();
-            simulation.run_seconds(2);
-            interrupt_node(&mut simulation);
-            simulation.run_seconds(3);
-            assert_eq!(simulation.get_progress(node, TIMELINE), None);
-            let put_count = simulation.get_count("store.tail_put");
-            simulation.wait_until(delay.as_secs(), |simulation| {
-                simulation.get_count("store.tail_put") > put_count
-            });
-            simulation.check_convergence();
-        }
-    }
 }

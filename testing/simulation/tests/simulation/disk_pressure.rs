@@ -4,6 +4,7 @@ use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_simulation::*;
 
 use crate::scenario::*;
+use crate::tenants::read_bytes;
 
 pub(crate) fn start_small_disks(disk_budget_bytes: u64) -> Simulation {
     start_scenario_with(SimulationSettings {
@@ -87,9 +88,12 @@ fn cleanup_of_failed_offloads_spares_the_successful_one() {
     let mut simulation = start_small_disks(1500);
     simulation.impair_member_uploads(StoreFault::LostReply);
     simulation.commit_bytes(900);
-    simulation.run_seconds(5);
+    // Only a later read of the object frees its bytes.
+    for _ in 0..5000 {
+        simulation.run_for(Duration::from_millis(1));
+        assert!(simulation.get_count("partial.Read") > 0 || simulation.get_trimmed_lsn() == Lsn(0));
+    }
     assert!(simulation.get_count("store.write_after_failure") > 0);
-    assert_eq!(simulation.get_trimmed_lsn(), Lsn(0));
     simulation.heal_fleet();
     simulation.run_seconds(100);
     assert_eq!(simulation.get_count("event.Offloaded"), 3);
@@ -118,7 +122,9 @@ fn offload_that_lands_after_a_restart_is_deleted() {
     assert!(simulation.lose_disk(MEMBERS[0], DiskLoss::Wipe));
     simulation.heal_fleet();
     simulation.run_seconds(10);
+    simulation.commit_bytes(SEGMENT_BYTES - 900);
     simulation.check_convergence();
+    assert_eq!(simulation.list_partials(TIMELINE), []);
 }
 
 pub(crate) fn open_timelines(simulation: &mut Simulation, count: usize) -> Vec<TimelineId> {
@@ -217,9 +223,15 @@ fn early_offload_frees_nothing_before_its_checkpoint_and_is_not_repeated() {
         simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
     }
     simulation.run_seconds(40);
-    let put_count = simulation.get_count("store.tail_put");
-    simulation.run_seconds(100);
-    assert_eq!(simulation.get_count("store.tail_put"), put_count);
+    // The merges of those objects can take longer than their offloads.
+    for path in ["partial_put.Archive", "partial.Create"] {
+        let put_count = simulation.get_count(path);
+        simulation.run_seconds(100);
+        assert!(
+            put_count > 0 && simulation.get_count(path) == put_count,
+            "{path}"
+        );
+    }
     for timeline in timelines {
         let range = simulation.get_disk_range(MEMBERS[0], timeline);
         assert!(range.start <= simulation.get_checkpoint_lsn(timeline));
@@ -309,80 +321,6 @@ fn send_tail_to_each_node(start_delay: Duration) -> bool {
         .all(|timeline| simulation.get_committed_lsn(timeline) > Lsn(0))
 }
 
-/// Offloads 30 timelines, and completes the segments of all but the returned ones.
-fn create_sparse_objects() -> (Simulation, Vec<TimelineId>) {
-    let mut simulation = start_small_disks(8 * SEGMENT_BYTES);
-    let timelines = open_timelines(&mut simulation, 30);
-    for _ in 0..10 {
-        append_to_each(&mut simulation, &timelines, 100);
-        simulation.run_seconds(4);
-    }
-    let (incomplete, complete): (Vec<_>, Vec<_>) = timelines
-        .into_iter()
-        .partition(|timeline| timeline.low % 8 == 0);
-    append_to_each(&mut simulation, &complete, SEGMENT_BYTES - 1000);
-    simulation.run_seconds(2);
-    assert!(!are_tails_compact(&simulation, &incomplete));
-    (simulation, incomplete)
-}
-
-fn are_tails_compact(simulation: &Simulation, timelines: &[TimelineId]) -> bool {
-    MEMBERS.into_iter().all(|node| {
-        let live_bytes: u64 = timelines
-            .iter()
-            .map(|&timeline| simulation.get_disk_range(node, timeline).start.0)
-            .sum();
-        simulation.get_tail_bytes(node) <= 2 * live_bytes + SEGMENT_BYTES
-    })
-}
-
-/// The simulation compares each completed segment with the committed bytes.
-fn expect_rewrite(mut simulation: Simulation, timelines: &[TimelineId]) {
-    simulation.wait_until(70, |simulation| are_tails_compact(simulation, timelines));
-    assert!(simulation.get_count("event.ExtentRelocated") > 0);
-    append_to_each(&mut simulation, timelines, SEGMENT_BYTES - 1000);
-    simulation.check_convergence();
-    assert_eq!(MEMBERS.map(|node| simulation.get_tail_bytes(node)), [0; 3]);
-}
-
-#[test]
-fn sparse_objects_are_rewritten_after_a_restart() {
-    let (mut simulation, timelines) = create_sparse_objects();
-    for node in MEMBERS {
-        simulation.restart_node(node, Shutdown::Crash);
-    }
-    expect_rewrite(simulation, &timelines);
-}
-
-#[test]
-fn failed_rewrites_are_retried_and_leave_no_object() {
-    let (mut simulation, timelines) = create_sparse_objects();
-    simulation.impair_member_uploads(StoreFault::LostReply);
-    simulation.run_seconds(20);
-    assert_eq!(simulation.get_count("event.ExtentRelocated"), 0);
-    simulation.heal_fleet();
-    expect_rewrite(simulation, &timelines);
-}
-
-#[test]
-fn rewrite_survives_a_power_loss_after_its_put_or_its_delete() {
-    for change in [std::cmp::Ordering::Greater, std::cmp::Ordering::Less] {
-        let (mut simulation, timelines) = create_sparse_objects();
-        let has_changed = (0..100_000).any(|_| {
-            let previous_bytes = simulation.get_tail_bytes(MEMBERS[0]);
-            simulation.run_for(Duration::from_micros(100));
-            simulation.get_tail_bytes(MEMBERS[0]).cmp(&previous_bytes) == change
-        });
-        assert!(has_changed);
-        for node in MEMBERS {
-            simulation.restart_node(node, Shutdown::PowerLoss);
-        }
-        simulation.run_seconds(5);
-        assert_eq!(simulation.get_count("disk.reset"), 0);
-        expect_rewrite(simulation, &timelines);
-    }
-}
-
 pub(crate) fn start_with_offloaded_tails() -> Simulation {
     start_offloading_scenario(SimulationSettings::default())
 }
@@ -395,39 +333,6 @@ pub(crate) fn start_offloading_scenario(mut settings: SimulationSettings) -> Sim
         simulation.get_count("event.Offloaded") == 3
     });
     simulation
-}
-
-#[test]
-fn restored_replica_survives_a_late_delete_of_its_tail_object() {
-    // The wiped node's listing returns after 5 s, its intent lands after 10 s and its DELETE, if it
-    // is still running to send one, after 15 s.
-    for restore_seconds in [7, 12, 17] {
-        for has_store_outage in [false, true] {
-            let (mut simulation, node) = (start_with_offloaded_tails(), MEMBERS[0]);
-            simulation.snapshot_disk(node);
-            simulation.add_fault(Fault::Store(
-                node,
-                StoreFault::Latency(Duration::from_secs(5)),
-            ));
-            assert!(simulation.lose_disk(node, DiskLoss::Wipe));
-            simulation.start_node(node);
-            simulation.run_seconds(restore_seconds);
-            assert!(simulation.lose_disk(node, DiskLoss::Restore));
-            simulation.heal_fleet();
-            if has_store_outage {
-                simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
-            }
-            simulation.run_seconds(10);
-            simulation.check_recovery();
-            // An intent costs one copy, and none at a later reboot.
-            simulation.restart_node(node, Shutdown::PowerLoss);
-            simulation.check_convergence();
-            assert_eq!(simulation.get_count("disk.reset"), 0);
-            assert_eq!(simulation.get_count("event.ExtentRelocated"), 1);
-            simulation.commit_bytes(200);
-            simulation.check_convergence();
-        }
-    }
 }
 
 fn is_verified(simulation: &Simulation, node: NodeId) -> bool {
@@ -454,7 +359,14 @@ fn power_loss_beside_a_store_that_denies_its_objects_loses_nothing_and_commits()
             MEMBERS.iter().all(|&node| is_verified(simulation, node))
         });
         simulation.commit_bytes(20);
-        assert!(simulation.get_count("wrong_answer.EmptyListing") >= 3);
+        let paths = ["wrong_answer.EmptyListing", "wrong_answer.NotFound"];
+        assert!(
+            paths
+                .map(|path| simulation.get_count(path))
+                .iter()
+                .sum::<u64>()
+                >= 3
+        );
         simulation.heal_fleet();
         simulation.commit_bytes(200);
         simulation.check_convergence();
@@ -463,7 +375,7 @@ fn power_loss_beside_a_store_that_denies_its_objects_loses_nothing_and_commits()
 }
 
 #[test]
-fn restored_replica_fetches_a_deleted_extent_before_it_is_verified() {
+fn restored_replica_serves_its_offloaded_bytes_after_an_empty_disk_has_replaced_it() {
     let (mut simulation, node) = (start_with_offloaded_tails(), MEMBERS[0]);
     simulation.snapshot_disk(node);
     for loss in [DiskLoss::Wipe, DiskLoss::Restore] {
@@ -476,13 +388,13 @@ fn restored_replica_fetches_a_deleted_extent_before_it_is_verified() {
         StoreFault::Latency(Duration::from_secs(3)),
     ));
     simulation.wait_until(20, |simulation| is_verified(simulation, node));
-    assert_eq!(simulation.get_count("tail.fetched"), 1);
-    assert_eq!(simulation.get_count("event.ExtentRelocated"), 1);
+    assert_eq!(read_bytes(&mut simulation, node, 0..900).len(), 900);
+    assert_eq!(simulation.get_count("partial.fetched"), 0);
 }
 
 /// The volume of each node may only be unmounted.
 #[test]
-fn empty_disk_deletes_no_object_until_it_has_fetched_the_bytes() {
+fn empty_disk_deletes_no_object_until_the_segment_is_stored() {
     let (mut simulation, node) = (start_with_offloaded_tails(), MEMBERS[0]);
     for peer in &MEMBERS[1..] {
         simulation.stop_node(*peer, Shutdown::Crash);
@@ -490,21 +402,27 @@ fn empty_disk_deletes_no_object_until_it_has_fetched_the_bytes() {
     assert!(simulation.lose_disk(node, DiskLoss::Wipe));
     simulation.start_node(node);
     simulation.run_seconds(70);
-    assert_eq!(simulation.get_tail_bytes(node), 900);
+    assert_eq!(simulation.get_archived_lsn(TIMELINE), Lsn(900));
     simulation.heal_fleet();
     simulation.commit_bytes(200);
     simulation.check_convergence();
-    assert_eq!(simulation.get_tail_bytes(node), 0);
+    assert!(
+        simulation
+            .list_partials(TIMELINE)
+            .iter()
+            .all(|object| object.start.0 >= SEGMENT_BYTES)
+    );
 }
 
 #[test]
-fn reboot_rewrites_no_tail_object() {
+fn reboot_stores_no_object_again() {
     let mut simulation = start_with_offloaded_tails();
+    let put_count = simulation.get_count("partial.Create");
     for node in MEMBERS {
         simulation.restart_node(node, Shutdown::PowerLoss);
     }
     simulation.check_convergence();
-    assert_eq!(simulation.get_count("event.ExtentRelocated"), 0);
+    assert_eq!(simulation.get_count("partial.Create"), put_count);
     assert_eq!(simulation.get_count("disk.reset"), 0);
     simulation.commit_bytes(200);
     simulation.check_convergence();

@@ -54,7 +54,7 @@ fn restore_store(simulation: &mut Simulation) {
 }
 
 /// The last member crashes directly after a commit. Its peers store the whole segment, and free its
-/// checkpointed prefix without a tail object.
+/// checkpointed prefix without a partial segment.
 fn restart_beside_a_stored_prefix() -> Simulation {
     let mut simulation = start_small_disks(64 * SEGMENT_BYTES);
     simulation.add_fault(Fault::Store(MEMBERS[2], StoreFault::Refusal));
@@ -71,7 +71,7 @@ fn restart_beside_a_stored_prefix() -> Simulation {
         simulation.set_node_disk_budget(node, 1500);
         simulation.wait_until(20, |it| it.get_disk_range(node, TIMELINE).start == lsn);
     }
-    assert_eq!(simulation.get_tail_bytes(MEMBERS[0]), 0);
+    assert_eq!(simulation.list_partials(TIMELINE), []);
     fail_peer_stores(&mut simulation);
     simulation.start_node(MEMBERS[2]);
     simulation.run_seconds(20);
@@ -113,7 +113,7 @@ fn crashed_replica_commits_offloaded_bytes_and_follows_a_missed_term_without_the
 }
 
 #[test]
-fn crashed_replica_commits_several_offloaded_extents_beside_restarted_peers() {
+fn crashed_replica_commits_several_offloaded_ranges_beside_restarted_peers() {
     let mut simulation = start_small_disks(700);
     let is_offloaded = |it: &Simulation, node| {
         it.get_disk_range(node, TIMELINE).start == it.get_committed_lsn(TIMELINE)

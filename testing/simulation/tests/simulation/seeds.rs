@@ -30,7 +30,9 @@ const REQUIRED_PATHS: &[&str] = &[
     "follower.source_changed",
     "lease.takeover",
     "read.Segment",
-    "read.Tail",
+    "read.Partial",
+    "partial.Delete",
+    "partial.archival_checked",
     "refusal.Backpressure",
     "refusal.Behind",
     "refusal.LsnGap",
@@ -136,7 +138,8 @@ fn every_kind_of_seed_passes_with_hibernation() {
     assert!(results.failures.is_empty(), "{:#?}", results.failures);
     for path in [
         "branch.comparison_woke_replica",
-        "branch.disk_pressure_woke_replica",
+        "branch.hibernating_replica_archived",
+        "branch.hibernating_replica_offloaded",
         "branch.group_taken_over",
         "branch.group_verified",
         "branch.unverified_replica_woke",

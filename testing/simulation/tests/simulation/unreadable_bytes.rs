@@ -39,14 +39,14 @@ fn is_verified(simulation: &Simulation, node: NodeId) -> bool {
 }
 
 #[test]
-fn rebooted_holder_is_verified_and_supplies_peers_that_have_lost_their_tails() {
+fn rebooted_holder_is_verified_and_supplies_peers_whose_partial_segments_are_lost() {
     for shutdown in [Shutdown::Crash, Shutdown::PowerLoss] {
         for is_restarted in [false, true] {
             let mut simulation = offload_beside_stopped_holder(shutdown, 0);
             for node in PEERS {
                 simulation.stop_node(node, Shutdown::PowerLoss);
-                simulation.lose_tails(node);
             }
+            simulation.lose_partials(TIMELINE);
             simulation.start_node(HOLDER);
             simulation.run_seconds(2);
             if is_restarted {
@@ -70,9 +70,7 @@ fn rebooted_holder_is_verified_and_supplies_peers_that_have_lost_their_tails() {
 #[test]
 fn bytes_of_a_lagging_holder_are_served_although_the_remainder_is_gone() {
     let mut simulation = offload_beside_stopped_holder(Shutdown::PowerLoss, 20);
-    PEERS
-        .into_iter()
-        .for_each(|node| simulation.lose_tails(node));
+    simulation.lose_partials(TIMELINE);
     simulation.start_node(HOLDER);
     simulation.run_seconds(5);
     // A failed read makes a node look for its objects.

@@ -1,27 +1,29 @@
-//! `timeline repair`: resumes a stopped timeline at the end of its best log, or all empty ones.
+//! `timeline repair`: resumes a stopped timeline at the end of its best log or of its stored bytes, or
+//! all timelines whose replicas are empty.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use serde_json::json;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 use tonic::Code;
 use tonic::transport::Channel;
 use walbroker_catalog::{ConsumerSpec, NodeState, TimelineSpec};
 use walbroker_client::{Client, ClientSettings};
+use walbroker_core::partial_segments::{PartialStore, list_gaps};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::protocol::{Alarm, ReplicaState};
-use walbroker_core::{Lsn, Membership, NodeId, ShardId, TimelineId};
+use walbroker_core::{Lsn, Membership, NodeId, ShardId, Term, TermStart, TimelineId};
 use walbroker_page_core::CheckpointView;
 use walbroker_proto::Identity;
 use walbroker_proto::v1::GetPageRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_remote_store::checkpoints::ShardView;
-use walbroker_remote_store::{RemoteStore, StoreSettings};
+use walbroker_remote_store::{RemoteStore, StoreSettings, TailExtents};
 
 use crate::catalog::read_catalog;
 use crate::output::{OutputArguments, format_table};
@@ -46,7 +48,7 @@ pub(crate) struct Arguments {
     /// List every stopped timeline whose replicas are all empty, as after the loss of every disk
     #[arg(long, conflicts_with_all = ["timeline", "end_lsn", "consumer_lsn"])]
     all_empty: bool,
-    /// With --all-empty: resume them at their start. Whatever only the lost disks held is given up
+    /// With --all-empty: resume them at the end of their stored bytes. Whatever only the lost disks held is given up
     #[arg(long, requires = "all_empty", conflicts_with = "timeline")]
     accept_loss: bool,
     #[command(flatten)]
@@ -60,7 +62,9 @@ pub(crate) struct Arguments {
 struct BulkEntry {
     timeline: TimelineId,
     is_resumed: bool,
-    /// Why it cannot resume empty.
+    /// Where it can resume.
+    end_lsn: Option<Lsn>,
+    /// Why it cannot resume.
     error: Option<String>,
 }
 
@@ -69,6 +73,8 @@ struct StoppedLog {
     end_lsn: Lsn,
     /// The highest upload or checkpoint that a replica knows.
     reported_lsn: Lsn,
+    /// No replica is verified, so each can continue after the stored bytes.
+    may_skip_stored_bytes: bool,
 }
 
 /// Holds what the repairs of all timelines share.
@@ -77,6 +83,7 @@ struct Repairer {
     store: RemoteStore,
     page_servers: Vec<(NodeId, PagesClient<Channel>)>,
     checkpoints: Mutex<BTreeMap<ShardId, ShardView>>,
+    tail_extents: OnceCell<TailExtents>,
 }
 
 pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> {
@@ -89,15 +96,19 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
         format!("timeline {timeline} needs no repair: its best log covers every known commit")
     })?;
     let repairer = Repairer::open(client, &arguments.client.store).await?;
-    repairer
-        .check_copies(&spec, &log, arguments.consumer_lsn)
+    let end_lsn = repairer
+        .find_resumption_lsn(&spec, &log, arguments.consumer_lsn)
         .await?;
-    let end_lsn = log.end_lsn;
+    let source = if end_lsn > log.end_lsn {
+        "stored"
+    } else {
+        "best"
+    };
     ensure!(
         arguments.end_lsn == Some(end_lsn),
-        "the best log ends at LSN {end_lsn}, and later bytes may have been committed. If you accept their loss, add --end-lsn {end_lsn}"
+        "the {source} log ends at LSN {end_lsn}, and later bytes may have been committed. If you accept their loss, add --end-lsn {end_lsn}"
     );
-    repairer.resume_timeline(&spec, end_lsn).await?;
+    repairer.resume_timeline(&spec, &log, end_lsn).await?;
     let summary = json!({"timeline": timeline, "end_lsn": end_lsn});
     arguments.output.print_value(&summary, |_| {
         format!("timeline {timeline} resumes at LSN {end_lsn}")
@@ -112,9 +123,10 @@ async fn repair_empty_timelines(arguments: &Arguments) -> anyhow::Result<()> {
         let result = repairer
             .repair_empty_timeline(&spec, arguments.accept_loss)
             .await;
-        (!matches!(result, Ok(false))).then(|| BulkEntry {
+        (!matches!(result, Ok(None))).then(|| BulkEntry {
             timeline: spec.id,
             is_resumed: arguments.accept_loss && result.is_ok(),
+            end_lsn: result.as_ref().ok().copied().flatten(),
             error: result.err().map(|error| format!("{error:#}")),
         })
     });
@@ -125,10 +137,11 @@ async fn repair_empty_timelines(arguments: &Arguments) -> anyhow::Result<()> {
         .await;
     arguments.output.print_value(&entries, |entries| {
         let rows = entries.iter().map(|entry| {
+            let lsn = entry.end_lsn.unwrap_or_default();
             let result = match &entry.error {
-                Some(error) => error,
-                None if entry.is_resumed => "resumed empty",
-                None => "can resume empty, with --accept-loss",
+                Some(error) => error.clone(),
+                None if entry.is_resumed => format!("resumed at LSN {lsn}"),
+                None => format!("can resume at LSN {lsn}, with --accept-loss"),
             };
             format!("{}\t{result}", entry.timeline)
         });
@@ -162,6 +175,7 @@ async fn find_stopped_log(
     Ok(is_stopped.then_some(StoppedLog {
         end_lsn,
         reported_lsn,
+        may_skip_stored_bytes: states.iter().all(|state| !state.progress.is_verified),
     }))
 }
 
@@ -207,89 +221,167 @@ impl Repairer {
             page_servers: page_servers.collect::<Result<_, _>>()?,
             store: open_store.await.context(STORE_CONTEXT)?,
             checkpoints: Mutex::default(),
+            tail_extents: OnceCell::new(),
             client,
         })
     }
 
-    /// Returns false if the timeline needs no repair. It changes nothing unless `accepts_loss`.
+    /// Returns where the timeline resumes, unless it needs no repair. It changes nothing unless `accepts_loss`.
     async fn repair_empty_timeline(
         &self,
         spec: &TimelineSpec,
         accepts_loss: bool,
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<Option<Lsn>> {
         let Some(log) = find_stopped_log(&self.client, spec).await? else {
-            return Ok(false);
+            return Ok(None);
         };
         ensure!(
             log.end_lsn == spec.start_lsn,
             "the best log ends at LSN {}: repair this timeline by its id",
             log.end_lsn
         );
-        self.check_copies(spec, &log, None).await?;
+        let end_lsn = self.find_resumption_lsn(spec, &log, None).await?;
         if accepts_loss {
-            self.resume_timeline(spec, log.end_lsn).await?;
+            self.resume_timeline(spec, &log, end_lsn).await?;
         }
-        Ok(true)
+        Ok(Some(end_lsn))
     }
 
-    /// Fails if new appends would contradict bytes that have a copy outside the log nodes.
-    async fn check_copies(
+    /// Returns the end of the best log or of the stored bytes. Fails if new appends would contradict
+    /// bytes that have a copy outside the log nodes.
+    async fn find_resumption_lsn(
         &self,
         spec: &TimelineSpec,
         log: &StoppedLog,
         stated_lsn: Option<Lsn>,
-    ) -> anyhow::Result<()> {
-        let end_lsn = log.end_lsn;
-        let consumer_lsn = self.find_consumer_lsn(spec, end_lsn, stated_lsn).await?;
+    ) -> anyhow::Result<Lsn> {
         let stored_lsn = self
-            .find_stored_lsn(spec, end_lsn)
+            .find_stored_lsn(spec, log.end_lsn)
             .await
             .context(STORE_CONTEXT)?;
-        let copied_lsn = consumer_lsn.max(stored_lsn).max(log.reported_lsn);
+        let mut end_lsn = log.end_lsn;
+        if stored_lsn > end_lsn && log.may_skip_stored_bytes {
+            let is_complete = self
+                .has_stored_log(spec, stored_lsn)
+                .await
+                .context(STORE_CONTEXT)?;
+            end_lsn = if is_complete { stored_lsn } else { end_lsn };
+        }
+        let consumer_lsn = self.find_consumer_lsn(spec, end_lsn, stated_lsn).await?;
+        let checkpoint_lsn = self
+            .find_checkpoint_lsn(spec)
+            .await
+            .context(STORE_CONTEXT)?;
+        let copied_lsn = [consumer_lsn, checkpoint_lsn, log.reported_lsn]
+            .into_iter()
+            .fold(stored_lsn, Lsn::max);
         ensure!(
             copied_lsn <= end_lsn,
             "the best log ends at LSN {end_lsn}, but bytes up to LSN {copied_lsn} were uploaded or applied: copy what you need to a new timeline"
         );
-        Ok(())
+        Ok(end_lsn)
     }
 
-    async fn resume_timeline(&self, spec: &TimelineSpec, end_lsn: Lsn) -> anyhow::Result<()> {
+    async fn resume_timeline(
+        &self,
+        spec: &TimelineSpec,
+        log: &StoppedLog,
+        end_lsn: Lsn,
+    ) -> anyhow::Result<()> {
+        let reader = self.client.get_reader();
+        // No disk knows the last term. Terms begin at 1, and rise far more slowly than the Unix time.
+        let start = TermStart {
+            term: Term(UNIX_EPOCH.elapsed()?.as_secs()),
+            lsn: end_lsn,
+        };
         // During the first pass, an unverified replica can learn the LSN again from a later one.
         for node in [spec.membership; 2].iter().flat_map(Membership::iter_nodes) {
-            let reset = self
-                .client
-                .get_reader()
-                .reset_observed_commit(node, spec.id, end_lsn);
-            let state = reset
-                .await
-                .with_context(|| format!("cannot repair the replica on log node {node}"))?;
+            let result = if end_lsn > log.end_lsn {
+                reader.resume_from_store(node, spec.id, start).await
+            } else {
+                reader.reset_observed_commit(node, spec.id, end_lsn).await
+            };
+            let state =
+                result.with_context(|| format!("cannot repair the replica on log node {node}"))?;
             ensure!(
                 state.witnessed_lsn <= end_lsn.max(state.progress.commit_lsn),
                 "log node {node} keeps witnessed_lsn {}: stop the timeline's writers, and repeat the repair",
                 state.witnessed_lsn
             );
+            ensure!(
+                end_lsn == log.end_lsn || state.progress.flush_lsn >= end_lsn,
+                "log node {node} does not resume at LSN {end_lsn}: upgrade it, and repeat the repair"
+            );
         }
         Ok(())
     }
 
-    /// Returns the end of the timeline's segments and checkpoint. The replicas that knew it may be the
-    /// lost ones.
+    /// Returns the end of the timeline's segments and partial segments. The replicas that knew it may be
+    /// the lost ones.
     async fn find_stored_lsn(&self, spec: &TimelineSpec, end_lsn: Lsn) -> anyhow::Result<Lsn> {
-        let search = self
-            .store
-            .find_segments_end(spec.id, spec.segment_size, end_lsn);
-        let mut lsns = Vec::from_iter(search.await?);
-        if let ConsumerSpec::Shard(shard) = spec.consumer {
-            let mut checkpoints = self.checkpoints.lock().await;
-            let view = match checkpoints.entry(shard) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    entry.insert(self.store.load_view(&ShardView::new(shard), 0).await?)
-                }
-            };
-            lsns.extend(view.find_position(spec.id).map(|position| position.lsn));
+        let (store, partials) = (
+            &self.store,
+            self.store.get_partials(spec.id, spec.segment_size),
+        );
+        let segments_lsn = store
+            .find_segments_end(spec.id, spec.segment_size, end_lsn)
+            .await?;
+        let segments_lsn = segments_lsn.unwrap_or(spec.start_lsn);
+        let load = || store.load_tail_extents(TailExtents::default());
+        let extents = self.tail_extents.get_or_try_init(load).await?;
+        store
+            .convert_tail_extents(extents, spec, segments_lsn..Lsn(u64::MAX))
+            .await?;
+        // One listing can omit keys.
+        let objects = [
+            partials.list_partials().await?,
+            partials.list_partials().await?,
+        ]
+        .concat();
+        Ok(objects
+            .iter()
+            .map(|object| object.end)
+            .fold(segments_lsn, Lsn::max))
+    }
+
+    /// Returns whether the store has every segment below `end_lsn`, and every later byte.
+    async fn has_stored_log(&self, spec: &TimelineSpec, end_lsn: Lsn) -> anyhow::Result<bool> {
+        let (catalog, size) = (
+            self.client.get_catalog_client().get_catalog(),
+            spec.segment_size,
+        );
+        let mut segments =
+            size.get_index(catalog.get_archive_start_lsn(spec))..size.get_index(end_lsn);
+        while !segments.is_empty() {
+            if self
+                .store
+                .skip_stored_segments(spec.id, &mut segments)
+                .await?
+                .is_some()
+            {
+                return Ok(false);
+            }
         }
-        Ok(lsns.into_iter().fold(spec.start_lsn, Lsn::max))
+        let partials = self.store.get_partials(spec.id, size);
+        Ok(list_gaps(&partials, size.round_down(end_lsn)..end_lsn)
+            .await?
+            .is_empty())
+    }
+
+    async fn find_checkpoint_lsn(&self, spec: &TimelineSpec) -> anyhow::Result<Lsn> {
+        let ConsumerSpec::Shard(shard) = spec.consumer else {
+            return Ok(spec.start_lsn);
+        };
+        let mut checkpoints = self.checkpoints.lock().await;
+        let view = match checkpoints.entry(shard) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(self.store.load_view(&ShardView::new(shard), 0).await?)
+            }
+        };
+        Ok(view
+            .find_position(spec.id)
+            .map_or(spec.start_lsn, |position| position.lsn))
     }
 
     /// Returns the highest position of the timeline's consumers. The replicas

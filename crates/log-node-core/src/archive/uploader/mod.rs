@@ -16,7 +16,6 @@ use walbroker_core::{Instant, LeaseEpoch, Lsn, SegmentIndex, SegmentSize};
 
 use self::commit_times::CommitTimes;
 use self::lease::LeaseRound;
-use super::tail_table::TailState;
 use super::upload_queue::WaitingUpload;
 use crate::context::Context;
 use crate::disk_queue::BatchNumber;
@@ -321,8 +320,8 @@ impl Uploader {
         first_segment..end_segment
     }
 
-    /// Returns the first segment that is readable, and neither stored nor in flight. One whose tail
-    /// object may be lost comes last, because its failures leave a window of only one upload.
+    /// Returns the first segment that is readable, and neither stored nor in flight. One whose offloaded
+    /// bytes may be lost comes last, because its failures leave a window of only one upload.
     fn find_next_segment(
         &mut self,
         context: &Context,
@@ -335,11 +334,9 @@ impl Uploader {
             backlog.cursor = backlog.cursor.next();
         }
         let range = replica.spec.segment_size.get_range(backlog.cursor);
-        let has_suspect_extent = replica.log.get_extents().iter().any(|extent| {
-            range.contains(&extent.range.start)
-                && context.tails.get_state(context.now, extent.tail) != TailState::Stored
-        });
-        (backlog.cursor.0 + u64::from(has_suspect_extent)..segments.end.0)
+        let may_be_lost = context.archiver.audits.is_denied(replica.spec.id)
+            && range.contains(&replica.log.get_retained_lsn());
+        (backlog.cursor.0 + u64::from(may_be_lost)..segments.end.0)
             .map(SegmentIndex)
             .find(|&segment| !backlog.has_started(context, replica, segment))
             .or(Some(backlog.cursor).filter(|&segment| segment < segments.end))

@@ -4,6 +4,7 @@
 //! node's own choice of representation, and needs no agreement with its peers. The batch that stores
 //! a group's status has, or follows, the write of every replica that has joined or left that group.
 
+mod archival;
 mod comparison;
 mod creation;
 mod digest_tree;
@@ -35,24 +36,16 @@ impl LogNode {
         Some(replica.build_progress())
     }
 
-    /// Lets the idle replicas of `slice` hibernate. Under disk pressure, those with bytes on the disk
-    /// stay awake or wake, because the offloader sees no others.
+    /// Lets the idle replicas of `slice` hibernate.
     pub(crate) fn maintain_hibernation(&mut self, slice: Slice) {
-        let has_pressure = self.has_disk_pressure();
-        if has_pressure && self.hibernating.get_retained_bytes() > 0 {
-            mark_branch("disk_pressure_woke_replica", true);
-            self.wake_matching(MAX_CHANGES_PER_TICK, |replica| {
-                replica.get_retained_bytes() > 0
-            });
-        }
         self.start_group_comparisons();
         let Some(delay) = self.context.get_hibernation_delay() else {
             return;
         };
-        let idle_replicas = self.replicas.iter_quiescent(slice).filter(|replica| {
-            replica.may_hibernate(&self.context, delay)
-                && !(has_pressure && replica.get_retained_bytes() > 0)
-        });
+        let idle_replicas = self
+            .replicas
+            .iter_quiescent(slice)
+            .filter(|replica| replica.may_hibernate(&self.context, delay));
         let timelines = idle_replicas.map(|replica| replica.spec.id);
         for timeline in Vec::from_iter(timelines.take(MAX_CHANGES_PER_TICK)) {
             self.hibernate_replica(timeline);

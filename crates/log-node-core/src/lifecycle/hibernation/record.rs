@@ -109,7 +109,7 @@ struct PackedFields {
     page_durable_offset: i64,
     witnessed_offset: i64,
     archived_offset: i64,
-    partial_offsets: Option<(i64, i64)>,
+    offloaded_offsets: Option<(i64, i64)>,
     withheld_offsets: Option<(i64, i64)>,
     lease: LeasePromise,
     stream_claim: u64,
@@ -137,7 +137,7 @@ impl Record {
             withheld_range,
             hibernation_generation,
             archived_lsn,
-            partial_range,
+            offloaded_range,
         } = &replica.metadata;
         assert!(extents.is_empty(), "timeline {} has extents", spec.id);
         let end_lsn = replica.stored_range.end;
@@ -167,7 +167,7 @@ impl Record {
             page_durable_offset: to_offset(*page_durable_lsn),
             witnessed_offset: to_offset(*witnessed_lsn),
             archived_offset: to_offset(*archived_lsn),
-            partial_offsets: partial_range.as_ref().map(to_offsets),
+            offloaded_offsets: offloaded_range.as_ref().map(to_offsets),
             withheld_offsets: withheld_range.as_ref().map(to_offsets),
             lease: *lease,
             stream_claim: *stream_claim,
@@ -226,7 +226,7 @@ impl Record {
             withheld_range: fields.withheld_offsets.map(to_range),
             hibernation_generation: fields.hibernation_generation,
             archived_lsn: to_lsn(fields.archived_offset),
-            partial_range: fields.partial_offsets.map(to_range),
+            offloaded_range: fields.offloaded_offsets.map(to_range),
         };
         IdleReplica {
             metadata,
@@ -289,7 +289,7 @@ mod tests {
             metadata.acceptor.writer_promise.term.0 += writer_term;
             (metadata.page_durable_lsn, metadata.witnessed_lsn) = (lsns[1], lsns[2]);
             metadata.archived_lsn = lsns[3];
-            metadata.partial_range = Some(lsns[4]..lsns[5]);
+            metadata.offloaded_range = Some(lsns[4]..lsns[5]);
             metadata.withheld_range = Some(lsns[6]..lsns[7]);
             prop_assert_eq!(Record::pack(&replica).unpack(), replica);
         }

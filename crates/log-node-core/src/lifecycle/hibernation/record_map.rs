@@ -98,6 +98,30 @@ impl RecordMap {
         slot
     }
 
+    /// Applies `update`, which must keep the record's digest and `get_trimmed_lsn`.
+    pub(super) fn update_record(&mut self, slot: Slot, update: impl FnOnce(&mut IdleReplica)) {
+        let mut replica = self.get_record(slot).unpack();
+        self.retained_bytes -= replica.get_retained_bytes();
+        update(&mut replica);
+        self.retained_bytes += replica.get_retained_bytes();
+        self.records[slot as usize] = Record::pack(&replica);
+    }
+
+    /// Iterates over the records of the next `count` slots. `cursor` returns to 0 after the last.
+    pub(super) fn scan_records(
+        &self,
+        cursor: &mut usize,
+        count: usize,
+    ) -> impl Iterator<Item = &Record> + use<'_> {
+        let indexes = *cursor..*cursor + count;
+        *cursor = if indexes.end < self.records.capacity() {
+            indexes.end
+        } else {
+            0
+        };
+        indexes.filter_map(|index| self.records.get(index))
+    }
+
     /// Removes the record in `slot`, which holds `replica`.
     pub(super) fn remove_record(&mut self, slot: Slot, replica: &IdleReplica) {
         let hash = FxBuildHasher.hash_one(self.records.remove(slot as usize).timeline);

@@ -9,6 +9,7 @@ use walbroker_catalog::LegacyTimeline;
 use walbroker_core::progress::LeasePromise;
 use walbroker_core::protocol::TermPromise;
 use walbroker_core::rules::{Acceptor, Exclusion, UnverifiedCause};
+use walbroker_core::storage::TailId;
 use walbroker_core::{
     BatchId, CatalogVersion, FormatLevel, Generation, Lsn, NodeId, Term, TermHistory,
 };
@@ -89,6 +90,33 @@ pub(crate) struct LegacyReplica {
     offloaded_checksum: Option<(Lsn, Lsn, u32, u32)>,
 }
 
+/// Stands for partial segments. No such object exists, so a node that is rolled back to release 0.5.0
+/// copies those bytes from a peer.
+const PARTIAL_TAIL: TailId = TailId {
+    generation: Generation(0),
+    boot_count: 0,
+    sequence: 0,
+};
+
+/// Returns extents that make up the whole `offloaded_range`.
+fn fill_extents(metadata: &ReplicaMetadata) -> Vec<TailExtent> {
+    let range = metadata.offloaded_range.clone().unwrap_or_default();
+    let build_extent = |range: Range<Lsn>| TailExtent {
+        tail: PARTIAL_TAIL,
+        object_bytes: range.end - range.start,
+        offset: 0,
+        range,
+    };
+    let (mut lsn, mut extents) = (range.start, Vec::new());
+    for extent in &metadata.extents {
+        extents.extend([build_extent(lsn..extent.range.start), extent.clone()]);
+        lsn = extent.range.end;
+    }
+    extents.push(build_extent(lsn..range.end));
+    extents.retain(|extent| !extent.range.is_empty());
+    extents
+}
+
 impl From<&ReplicaMetadata> for LegacyReplica {
     fn from(metadata: &ReplicaMetadata) -> Self {
         let acceptor = &metadata.acceptor;
@@ -104,7 +132,7 @@ impl From<&ReplicaMetadata> for LegacyReplica {
             page_durable_lsn: metadata.page_durable_lsn,
             witnessed_lsn: metadata.witnessed_lsn,
             stream_claim: metadata.stream_claim,
-            extents: metadata.extents.clone(),
+            extents: fill_extents(metadata),
             state_transfer: metadata.state_transfer,
             confirmed_lsn: None,
             evidence: metadata.may_have_writer_claim.then(Default::default),
@@ -117,7 +145,10 @@ impl From<&ReplicaMetadata> for LegacyReplica {
 }
 
 impl From<LegacyReplica> for ReplicaMetadata {
-    fn from(legacy: LegacyReplica) -> Self {
+    fn from(mut legacy: LegacyReplica) -> Self {
+        let bounds = legacy.extents.first().zip(legacy.extents.last());
+        let offloaded_range = bounds.map(|(first, last)| first.range.start..last.range.end);
+        legacy.extents.retain(|extent| extent.tail != PARTIAL_TAIL);
         let max_opened_term = legacy.writer_promise.term.min(legacy.history.get_term());
         Self {
             format_level: FormatLevel::POSITIONAL,
@@ -141,7 +172,7 @@ impl From<LegacyReplica> for ReplicaMetadata {
             state_transfer: legacy.state_transfer,
             hibernation_generation: None,
             archived_lsn: Lsn::default(),
-            partial_range: None,
+            offloaded_range,
             withheld_range: legacy.withheld_range,
         }
     }

@@ -9,12 +9,12 @@ mod legacy;
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use walbroker_catalog::TimelineSpec;
 use walbroker_core::progress::LeasePromise;
 use walbroker_core::rules::{Acceptor, Exclusion, UnverifiedCause};
-use walbroker_core::storage::{StoredState, TailId};
+use walbroker_core::storage::{StoredState, TailExtent};
 use walbroker_core::tagged::{DecodeError, Value};
 use walbroker_core::{
     BatchId, CatalogVersion, FormatLevel, Generation, LeaseEpoch, Lsn, NodeId, define_message,
@@ -82,24 +82,6 @@ pub(crate) struct GroupMetadata {
 
 define_message!(GroupMetadata { members = 1, unverified_cause = 2, state_transfer = 3 });
 
-/// The log bytes of `range` are at `offset` in a tail object.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct TailExtent {
-    pub(crate) tail: TailId,
-    /// The payload size of the whole object, from which a restart learns how sparse it is.
-    pub(crate) object_bytes: u64,
-    pub(crate) offset: u64,
-    pub(crate) range: Range<Lsn>,
-}
-
-define_message!(TailExtent { tail = 1, object_bytes = 2, offset = 3, range = 4 });
-
-impl TailExtent {
-    pub(crate) fn get_byte_count(&self) -> u64 {
-        self.range.end - self.range.start
-    }
-}
-
 #[derive(Debug, PartialEq)]
 pub(crate) struct ReplicaMetadata {
     pub(crate) format_level: FormatLevel,
@@ -121,8 +103,8 @@ pub(crate) struct ReplicaMetadata {
     pub(crate) hibernation_generation: Option<Generation>,
     /// The replica has found the bytes of its incomplete segment below this LSN in the store.
     pub(crate) archived_lsn: Lsn,
-    /// The bytes between `extents` and the disk's log, which are in partial segments.
-    pub(crate) partial_range: Option<Range<Lsn>>,
+    /// The bytes before the disk's log that are in `extents`, or else in partial segments.
+    pub(crate) offloaded_range: Option<Range<Lsn>>,
 }
 
 define_message!(
@@ -140,7 +122,7 @@ define_message!(
         withheld_range = 11,
         hibernation_generation = 12,
         archived_lsn = 13,
-        partial_range = 14,
+        offloaded_range = 14,
     }
     unstored { format_level, may_have_writer_claim }
 );
@@ -167,7 +149,17 @@ impl ReplicaMetadata {
             withheld_range: None,
             hibernation_generation: None,
             archived_lsn: Lsn::default(),
-            partial_range: None,
+            offloaded_range: None,
+        }
+    }
+
+    /// Returns the first byte that needs no uploaded segment, if the disk's log begins at `start_lsn`.
+    pub(crate) fn get_retained_lsn(&self, start_lsn: Lsn) -> Lsn {
+        // A hibernating replica offloads bytes without a new `offloaded_range`.
+        if self.offloaded_range.is_some() || self.uploaded_lsn <= start_lsn {
+            self.spec.segment_size.round_down(start_lsn)
+        } else {
+            start_lsn
         }
     }
 }

@@ -1,5 +1,6 @@
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::protocol::TermPromise;
+use walbroker_core::storage::TailId;
 use walbroker_core::{LeaseEpoch, Membership, ShardId, TenantId, Term, TermHistory, WriterId};
 
 use super::*;
@@ -61,7 +62,7 @@ fn build_replica_metadata(format_level: FormatLevel) -> ReplicaMetadata {
         } else {
             0
         }),
-        partial_range: (format_level >= FormatLevel::TAGGED).then_some(Lsn(35)..Lsn(36)),
+        offloaded_range: Some(Lsn(26)..Lsn(27)),
     }
 }
 
@@ -121,7 +122,7 @@ fn each_level_has_fixed_bytes() {
                 74, 18, 10, 6, 8, 21, 16, 22, 24, 23, 16, 24, 24, 25, 34, 4, 8, 26, 16, 27,
             ],
             &[82, 6, 8, 28, 16, 29, 24, 30, 90, 4, 8, 31, 16, 32, 96, 33],
-            &[104, 34, 114, 4, 8, 35, 16, 36],
+            &[104, 34, 114, 4, 8, 26, 16, 27],
         ],
     );
     check_bytes(
@@ -159,4 +160,20 @@ fn later_level_and_unknown_tag_are_refused() {
         result,
         Err(DecodeError::UnknownTag { type_name, tag }.into())
     );
+}
+
+#[test]
+fn first_level_stores_partial_segments_as_extents_of_a_missing_object() {
+    let mut metadata = build_replica_metadata(FormatLevel::POSITIONAL);
+    metadata.offloaded_range = Some(Lsn(20)..Lsn(30));
+    let encoded = encode_metadata(&metadata);
+    let extents = [
+        3, 0, 0, 0, 6, 0, 20, 26, 21, 22, 23, 24, 25, 26, 27, 0, 0, 0, 3, 0, 27, 30,
+    ];
+    assert!(
+        encoded
+            .windows(extents.len())
+            .any(|window| window == extents)
+    );
+    assert_eq!(decode_metadata(&encoded), Ok(metadata));
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use walbroker_core::Lsn;
 use walbroker_core::protocol::{
     Append, Candidacy, Elected, Fetch, Hello, LeaseRequest, Read, Request, RequestBody, Reserve,
     SessionRole, Subscribe, Vote,
 };
+use walbroker_core::{Lsn, Term, TermStart};
 
 use super::{Convert, MalformedMessage};
 use crate::v1::log_hello::{Client, Role};
@@ -32,6 +32,8 @@ convert_variants! {
             Reserve, Uploaded, Forwarded, CompareRange, WatchShard, ReportIngestion;
         custom: [GetState] = [GetState(log_request::GetState { change: None })],
             [ResetObservedCommit(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ResetWitnessLsn(lsn)) })],
+            [ResumeFromStore(TermStart { term: Term(term), lsn: Lsn(lsn) })] =
+                [GetState(log_request::GetState { change: Some(Change::StoredEnd(v1::LogTermStart { term, lsn })) })],
             [ReportLoss(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::LostLsn(lsn)) })],
             [AcceptDamage] = [GetState(log_request::GetState { change: Some(Change::AcceptDamage(v1::LogEmpty {})) })]
     }

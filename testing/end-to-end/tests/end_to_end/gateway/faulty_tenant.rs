@@ -155,6 +155,10 @@ async fn tenant_changes_no_acknowledged_byte_through_log_nodes_or_gateways() {
             bodies.extend([
                 RequestBody::ResetObservedCommit(Lsn(0)),
                 RequestBody::ReportLoss(Lsn(999)),
+                RequestBody::ResumeFromStore(walbroker_core::TermStart {
+                    term: state.promise.term.next(),
+                    lsn: Lsn(1 << 30),
+                }),
                 RequestBody::AcceptDamage,
                 RequestBody::Uploaded(Lsn(1 << 30)),
             ]);

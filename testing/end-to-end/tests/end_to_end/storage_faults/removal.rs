@@ -6,7 +6,7 @@ use crate::support::collect_output;
 const LEAVING_CALLER: &str = "leaving";
 
 /// Returns whether the first node's removal stalls after `segment_count` segments have committed
-/// during its store's `fault`. With `is_offloaded`, some segments begin in tail objects.
+/// during its store's `fault`. With `is_offloaded`, some segments begin in partial segments.
 async fn is_removal_stalled(fault: StoreFault, segment_count: u64, is_offloaded: bool) -> bool {
     let directory = tempfile::tempdir().unwrap();
     let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();

@@ -23,7 +23,6 @@ async fn read_beside_lost_tails(missed_bytes: usize) -> (TestCluster, Client, Ti
             writer.append(data.to_vec()).await.unwrap();
         }
     }
-    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
     for node in PEERS {
         wait_until("the tail is offloaded", async || {
             fetch_metric(&cluster, node, "offloads_total").await > 0.0
@@ -32,9 +31,9 @@ async fn read_beside_lost_tails(missed_bytes: usize) -> (TestCluster, Client, Ti
     }
     for node in PEERS {
         cluster.stop_node(NodeName::LogNode(node)).await.unwrap();
-        list_paths(store.join(format_tail_prefix(node)))
-            .filter(|path| path.is_file())
-            .for_each(|path| std::fs::write(path, "").unwrap());
+    }
+    for (path, _) in list_partials(&cluster, timeline) {
+        std::fs::write(path, "").unwrap();
     }
     cluster.start_nodes().await.unwrap();
     wait_until("the held bytes are readable", async || {

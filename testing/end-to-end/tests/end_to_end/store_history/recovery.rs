@@ -1,11 +1,12 @@
-//! The recovery of a restored store beside crashed nodes, replaced disks and offloaded tails.
+//! The recovery of a restored store beside crashed nodes, replaced disks and offloaded bytes.
 
 use std::ops::Range;
 
 use walbroker_catalog::ConsumerSpec;
-use walbroker_remote_store::keys::{TAILS_PREFIX, parse_tail_key};
+use walbroker_core::partial_segments::ArchiveMode;
 
 use super::*;
+use crate::support::list_partials;
 
 pub(super) const EXTERNAL_CONSUMER: ConsumerSpec = ConsumerSpec::External(NodeId(5000));
 
@@ -144,7 +145,7 @@ async fn empty_disk_that_has_started_on_the_restored_store_is_unverified_after_t
 }
 
 #[tokio::test]
-async fn lost_tail_objects_are_copied_from_a_peer_after_the_recovery() {
+async fn lost_partial_segments_are_stored_again_by_the_recovery_of_a_peer() {
     let (mut cluster, client, store) = start_log_nodes(&LOG_NODES[..2]).await;
     let backup = copy_store(&cluster, &store, "backup").await;
     let log = create_offloaded_log(&client).await;
@@ -152,18 +153,11 @@ async fn lost_tail_objects_are_copied_from_a_peer_after_the_recovery() {
     cluster.stop_nodes().await.unwrap();
     restore_directory(&backup, &store).unwrap();
     let reports = recover_twice(&cluster, &LOG_NODES).await;
-    let has_gaps = reports
-        .iter()
-        .map(|it| !parse_missing_ranges(it, log.timeline).is_empty());
-    assert!(has_gaps.eq([true, true, false]), "{reports:?}");
+    let is_complete = |report: &String| parse_missing_ranges(report, log.timeline).is_empty();
+    assert!(reports.iter().all(is_complete), "{reports:?}");
 
     cluster.start_nodes().await.unwrap();
-    wait_until("the store has the tail objects again", async || {
-        let mut command =
-            tokio::process::Command::from(cluster.build_command(&["store", "verify"]));
-        command.output().await.unwrap().status.success()
-    })
-    .await;
+    cluster.run_command(&["store", "verify"]).await;
     cluster.stop_node(LOG_NODES[2]).await.unwrap();
     log.verify_content(&cluster.connect_client().await, 0).await;
 }
@@ -374,169 +368,55 @@ async fn page_server_does_not_register_on_a_copy_that_the_log_nodes_refuse() {
     assert_eq!(count_batches(), batch_count);
 }
 
-/// Restores a backup whose tail objects were rewritten since. Returns the stopped cluster, its store,
-/// and the remaining logs, which have no write after the backup. With `is_upgrade`, the rewrite
-/// follows the first start of disks that lack the files of this release.
-async fn restore_backup_after_rewrite(is_upgrade: bool) -> (TestCluster, PathBuf, Vec<Log>) {
-    let (cluster, [store, backup], logs) = rewrite_tails_after_backup(is_upgrade).await;
-    restore_directory(&backup, &store).unwrap();
-    (cluster, store, logs)
-}
-
-async fn rewrite_tails_after_backup(is_upgrade: bool) -> (TestCluster, [PathBuf; 2], Vec<Log>) {
+/// Returns the stopped cluster, its store, a backup of offloaded bytes, and a log whose objects were
+/// merged since.
+async fn merge_partials_after_backup() -> (TestCluster, [PathBuf; 2], Log) {
     let (mut cluster, client, store) = start_log_nodes(&LOG_NODES).await;
-    let (mut logs, mut writers) = (Vec::new(), Vec::new());
-    for _ in 0..100 {
-        let log = create_log(&client, ConsumerSpec::NONE, 16 << 20).await;
-        writers.push(client.open_writer(log.timeline).await.unwrap());
-        logs.push(log);
-    }
-    for (log, writer) in logs.iter_mut().zip(writers) {
-        log.content = Vec::from_iter((0..340_000).map(|_| rand::random::<u8>()));
-        writer.append(log.content.clone()).await.unwrap();
-        wait_for_commit(&client, log, &LOG_NODES).await;
-    }
-    // With larger disks, no offload follows the backup.
+    let log = create_offloaded_log(&client).await;
     cluster.stop_nodes().await.unwrap();
     let backup = copy_store(&cluster, &store, "backup").await;
+    // With larger disks, no offload follows the backup.
     for name in LOG_NODES {
-        *cluster.get_node_mut(name).arguments.last_mut().unwrap() = "--disk-budget=64MiB".into();
-        if is_upgrade {
-            let directory = &cluster.get_node(name).data_directory;
-            std::fs::remove_file(directory.join("catalog/initial-extents")).unwrap();
-        }
+        *cluster.get_node_mut(name).arguments.last_mut().unwrap() = "--disk-budget=256MiB".into();
     }
-    cluster.start_nodes().await.unwrap();
-    let deleted = logs.iter().enumerate().filter(|(index, _)| index % 10 != 0);
-    let deleted = Vec::from_iter(deleted.map(|(_, log)| log.timeline));
-    client
-        .get_catalog_client()
-        .delete_timelines(&deleted)
-        .await
-        .unwrap();
-    let list_tails = async |path: &Path, node| {
-        let store = RemoteStore::open(&StoreSettings::from_directory(path)).unwrap();
-        store.list_tails(node).await.unwrap().tails
-    };
-    for node in LOG_NODES.map(|name| name.get_node_id().unwrap()) {
-        wait_until("the node has rewritten a tail object", async || {
-            list_tails(&store, node).await.last() > list_tails(&backup, node).await.last()
-        })
-        .await;
-    }
-    drop(client);
-    cluster.stop_nodes().await.unwrap();
-    (
-        cluster,
-        [store, backup],
-        logs.into_iter().step_by(10).collect(),
-    )
-}
-
-/// Stops node 1, and stores an object like that of a replica that has moved away from it.
-async fn restore_unreferenced_tail() -> (TestCluster, PathBuf) {
-    let (mut cluster, _, store) = start_log_nodes(&[]).await;
-    cluster.stop_node(LOG_NODES[0]).await.unwrap();
-    let tail = walbroker_core::storage::TailId {
-        generation: walbroker_core::Generation(1),
-        boot_count: 0,
-        sequence: 1,
-    };
-    let index = vec![(Some(1.into()), Lsn(0)..Lsn(100))];
     let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
-    let object = remote
-        .put_tail(NodeId(1), tail, vec![7; 100].into(), index)
-        .await;
-    let path = store.join(object.unwrap().key);
-    assert!(path.exists());
-    (cluster, path)
-}
-
-#[tokio::test]
-async fn node_deletes_no_tail_object_while_it_cannot_read_its_write_counter() {
-    let (mut cluster, path) = restore_unreferenced_tail().await;
-    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
-    for entry in std::fs::read_dir(store.join("probes/counters")).unwrap() {
-        let entry = entry.unwrap();
-        if entry.file_name().to_string_lossy().starts_with("1-") {
-            // A link to itself fails every request with ELOOP.
-            std::fs::remove_file(entry.path()).unwrap();
-            std::os::unix::fs::symlink(entry.file_name(), entry.path()).unwrap();
-        }
-    }
-    cluster.start_node(LOG_NODES[0]).await.unwrap();
-    wait_until("the node refuses the deletion", async || {
-        assert!(path.exists());
-        let log = std::fs::read_to_string(&cluster.get_node(LOG_NODES[0]).log_path);
-        log.unwrap().contains("tail deletion failed")
+    let partials = remote.get_partials(log.timeline, (64 << 20).try_into().unwrap());
+    let merge = partials.archive_range(Lsn(0), log.content.clone().into(), ArchiveMode::Create);
+    merge.await.unwrap();
+    cluster.start_nodes().await.unwrap();
+    wait_until("the superseded objects are deleted", async || {
+        list_partials(&cluster, log.timeline).len() == 1
     })
     .await;
-    assert!(path.exists());
+    (cluster, [store, backup], log)
 }
 
 #[tokio::test]
-async fn former_member_keeps_the_tail_objects_of_a_recent_backup_until_its_recovery() {
-    // The backup has the node's catalog version and its write counter.
-    let (mut cluster, path) = restore_unreferenced_tail().await;
+async fn bytes_that_a_merge_has_moved_are_recovered_from_the_objects_of_the_backup() {
+    let (mut cluster, [store, backup], log) = merge_partials_after_backup().await;
     cluster.stop_nodes().await.unwrap();
-    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
-    exchange_directories(&copy_store(&cluster, &store, "backup").await, &store);
-    expect_exits(&mut cluster, &LOG_NODES[..1], "restored backup").await;
-    cluster.run_command(&["store", "adopt", "--restored"]).await;
-    expect_exits(&mut cluster, &LOG_NODES[..1], "needs --recover-store").await;
-    assert!(path.exists());
+    restore_directory(&backup, &store).unwrap();
+    expect_complete_recovery(cluster, vec![log]).await;
 }
 
 #[tokio::test]
-async fn running_nodes_keep_restored_tail_objects_while_their_own_are_missing() {
-    let (mut cluster, [store, backup], logs) = rewrite_tails_after_backup(false).await;
-    // The write counters stay, so no node notices the restore.
-    restore_directory(&backup.join("tails"), &store.join("tails")).unwrap();
+async fn running_nodes_keep_and_serve_the_partial_segments_of_a_store_that_is_rolled_back_in_place()
+{
+    let (mut cluster, [store, backup], log) = merge_partials_after_backup().await;
+    // The identity and the write counters stay, so no node notices the rollback.
+    restore_directory(&backup.join("segments"), &store.join("segments")).unwrap();
+    let client = cluster.connect_client().await;
+    log.verify_content(&client, 0).await;
+    // Each node sweeps 15 s after its start.
+    cluster.stop_nodes().await.unwrap();
     cluster.start_nodes().await.unwrap();
-    // Each start lists the objects.
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    tokio::time::sleep(Duration::from_secs(18)).await;
     cluster.stop_nodes().await.unwrap();
-    expect_complete_recovery(cluster, logs).await;
+    expect_complete_recovery(cluster, vec![log]).await;
 }
 
 #[tokio::test]
-async fn bytes_that_a_rewrite_has_moved_are_recovered_from_the_tail_objects_of_the_backup() {
-    let (cluster, _, logs) = restore_backup_after_rewrite(false).await;
-    expect_complete_recovery(cluster, logs).await;
-}
-
-#[tokio::test]
-async fn bytes_rewritten_after_the_upgrade_are_recovered_from_tail_objects_without_an_index() {
-    let (cluster, store, logs) = restore_backup_after_rewrite(true).await;
-    remove_tail_indexes(&cluster, &store).await;
-    expect_complete_recovery(cluster, logs).await;
-}
-
-#[tokio::test]
-async fn lost_extents_are_recovered_from_the_tail_objects_of_a_former_member() {
-    let (cluster, store, logs) = restore_backup_after_rewrite(false).await;
-    cluster.run_command(&["store", "adopt", "--restored"]).await;
-    let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
-    for object in remote.list_objects(TAILS_PREFIX).await.unwrap() {
-        if let Some((node, tail)) = parse_tail_key(&object.key) {
-            let index = remote.read_tail_index(node, tail).await.unwrap().unwrap();
-            let byte_count = index.iter().map(|(_, range)| range.end - range.start).sum();
-            let data = remote
-                .read_tail_range(node, tail, 0..byte_count)
-                .await
-                .unwrap();
-            remote
-                .put_tail(NodeId(node.0 + 3), tail, data, index)
-                .await
-                .unwrap();
-            std::fs::remove_file(store.join(&object.key)).unwrap();
-        }
-    }
-    expect_complete_recovery(cluster, logs).await;
-}
-
-#[tokio::test]
-async fn uploaded_segment_is_recovered_from_the_disks_and_the_tail_objects_of_the_backup() {
+async fn uploaded_segment_is_recovered_from_the_disks_and_the_partial_segments_of_the_backup() {
     let (mut cluster, client, store) = start_log_nodes(&LOG_NODES).await;
     let mut log = create_offloaded_log(&client).await;
     // This consumer never reports, so the segment is not trimmed.
@@ -560,10 +440,8 @@ async fn uploaded_segment_is_recovered_from_the_disks_and_the_tail_objects_of_th
         log.content.extend(vec![index; 1 << 20]);
         writer.append(vec![index; 1 << 20]).await.unwrap();
     }
-    let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
-    wait_until("the nodes have released their extents", async || {
-        let objects = remote.list_objects(TAILS_PREFIX).await;
-        objects.is_ok_and(|objects| objects.iter().all(|it| parse_tail_key(&it.key).is_none()))
+    wait_until("the partial segments are deleted", async || {
+        list_partials(&cluster, log.timeline).is_empty()
     })
     .await;
     drop((writer, client));
@@ -581,29 +459,6 @@ async fn expect_complete_recovery(mut cluster: TestCluster, logs: Vec<Log>) {
     for log in logs {
         log.verify_content(&client, 0).await;
     }
-}
-
-async fn remove_tail_indexes(cluster: &TestCluster, store: &Path) {
-    let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
-    for object in remote.list_objects(TAILS_PREFIX).await.unwrap() {
-        if parse_tail_key(&object.key).is_some() {
-            // An object of version 0.4.0 ends where the footer says that the index begins.
-            let content = std::fs::read(store.join(&object.key)).unwrap();
-            let offset = u64::from_le_bytes(*content[content.len() - 16..].first_chunk().unwrap());
-            std::fs::write(store.join(&object.key), &content[..offset as usize]).unwrap();
-        }
-    }
-}
-
-#[tokio::test]
-async fn known_issue_rewritten_bytes_are_not_recovered_from_tail_objects_without_an_index() {
-    let (cluster, store, _) = restore_backup_after_rewrite(false).await;
-    remove_tail_indexes(&cluster, &store).await;
-    let report = recover_store(&cluster, LOG_NODES[0]).await;
-    assert!(
-        report.contains("neither in the store nor on this disk"),
-        "known issue no longer shows: the recovery uses tail objects of 0.4.0; remove it from docs/known-issues.md and invert this test"
-    );
 }
 
 #[tokio::test]

@@ -27,17 +27,20 @@ async fn expect_problem(cluster: &TestCluster, flags: &[&str], expected: &str) {
 }
 
 #[tokio::test]
-async fn verification_names_the_timeline_of_a_missing_or_truncated_tail_object() {
+async fn verification_names_the_timeline_of_a_missing_or_truncated_partial_segment() {
     let (cluster, client, store) = start_log_nodes(&LOG_NODES).await;
     let log = create_offloaded_log(&client).await;
     cluster.run_command(&["store", "verify"]).await;
     let copy = copy_store(&cluster, &store, "copy").await;
     let flags = ["--store", copy.to_str().unwrap()];
     let expected = format!(
-        "offloaded bytes of timeline {}: object tails/1/",
+        "offloaded bytes of timeline {}: no intact object",
         log.timeline
     );
-    for entry in std::fs::read_dir(copy.join("tails/1")).unwrap() {
+    let directory = copy.join(walbroker_remote_store::keys::format_partial_prefix(
+        log.timeline,
+    ));
+    for entry in std::fs::read_dir(&directory).unwrap() {
         if let Ok(file) = std::fs::File::options()
             .write(true)
             .open(entry.unwrap().path())
@@ -46,9 +49,9 @@ async fn verification_names_the_timeline_of_a_missing_or_truncated_tail_object()
         }
     }
     expect_problem(&cluster, &flags, &expected).await;
-    std::fs::remove_dir_all(copy.join("tails")).unwrap();
+    std::fs::remove_dir_all(directory).unwrap();
     expect_problem(&cluster, &flags, &expected).await;
-    expect_problem(&cluster, &flags, "no gap if log node 1 can copy them").await;
+    expect_problem(&cluster, &flags, "no gap if a replica still has them").await;
 }
 
 #[tokio::test]

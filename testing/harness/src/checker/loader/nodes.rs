@@ -8,7 +8,7 @@ use walbroker_client_core::consumer::ChangeReason;
 use walbroker_core::{NodeId, ShardId, TimelineId};
 use walbroker_log_node_core::{Event, UploadOutcome};
 use walbroker_page_core::{AppliedLogDecoder, AppliedRange, PageServerEvent};
-use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, TAILS_PREFIX, parse_segment_key};
+use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, parse_partial_key, parse_segment_key};
 
 use super::{Loader, Source, read_json_lines};
 use crate::checker::evidence::{
@@ -221,8 +221,8 @@ impl Loader<'_> {
                     creation_time,
                 };
                 self.update_timeline(timeline, |timeline| timeline.puts.push(put));
-            } else if has_effect && record.key.starts_with(TAILS_PREFIX) {
-                store.offloaded_tail_bytes += record.byte_count;
+            } else if has_effect && parse_partial_key(&record.key).is_some() {
+                store.partial_bytes += record.byte_count;
             } else if let Some((manifest, time)) =
                 parse_manifest_key(&record.key).zip(creation_time)
             {

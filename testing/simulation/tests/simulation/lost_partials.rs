@@ -1,3 +1,5 @@
+//! Lasting disk pressure, and offloaded bytes that the store has lost.
+
 use std::time::Duration;
 
 use walbroker_core::{Lsn, SegmentIndex, TimelineId};
@@ -18,18 +20,18 @@ fn open_retained_timelines(simulation: &mut Simulation, count: usize) -> Vec<Tim
 }
 
 #[test]
-fn lasting_disk_pressure_leaves_a_small_writer_few_extents_and_objects() {
+fn lasting_disk_pressure_leaves_a_small_writer_few_objects() {
     let mut simulation = start_small_disks(4 * SEGMENT_BYTES);
     let retained = open_retained_timelines(&mut simulation, 1);
     (0..22).for_each(|_| append_to_each(&mut simulation, &retained, 100));
     for _ in 0..1000 {
         simulation.commit_bytes(1);
         simulation.run_for(Duration::from_millis(500));
-        let extent_count = simulation.get_extent_count(MEMBERS[0], TIMELINE);
-        assert!(extent_count <= 17, "{extent_count}");
+        let object_count = simulation.list_partials(TIMELINE).len();
+        assert!(object_count <= 3 * 17, "{object_count}");
     }
-    let put_count = simulation.get_count("store.tail_put");
-    assert!((3 * 17..3 * 80).contains(&put_count), "{put_count}");
+    let put_count = simulation.get_count("partial.Create");
+    assert!((17..3 * 80).contains(&put_count), "{put_count}");
     simulation.commit_bytes(100);
     simulation.check_recovery();
 }
@@ -49,26 +51,37 @@ fn offloads_of_a_small_writer_do_not_hide_the_refusal_of_others() {
 }
 
 #[test]
-fn extent_that_no_peer_supplies_does_not_block_the_repair_of_its_object() {
+fn bytes_that_no_peer_supplies_do_not_block_the_repair_of_others() {
     let mut simulation = start_small_disks(16 * SEGMENT_BYTES);
+    simulation.set_node_disk_budget(MEMBERS[2], 1 << 30);
     let other_timeline = simulation.create_timeline([MEMBERS[0], MEMBERS[1], SPARE_NODE], Lsn(0));
     simulation.open_timeline(WRITER, other_timeline);
     let retained = open_retained_timelines(&mut simulation, 1);
     append_to_each(&mut simulation, &[TIMELINE, other_timeline], 100);
     simulation.run_seconds(10);
     (0..22).for_each(|_| append_to_each(&mut simulation, &retained, 400));
+    let timelines = [TIMELINE, other_timeline];
     simulation.wait_until(10, |simulation| {
-        simulation.get_extent_count(MEMBERS[0], TIMELINE) == 1
+        timelines
+            .iter()
+            .all(|&timeline| simulation.get_disk_range(MEMBERS[0], timeline).is_empty())
     });
-    assert_eq!(simulation.get_tail_bytes(MEMBERS[0]), 200);
+    // The bytes leave the record caches.
+    simulation.run_seconds(10);
     for &node in &MEMBERS[1..] {
         simulation.add_fault(Fault::Isolation(node));
     }
-    simulation.lose_tails(MEMBERS[0]);
+    timelines
+        .into_iter()
+        .for_each(|timeline| simulation.lose_partials(timeline));
     simulation.wait_until(60, |simulation| {
-        simulation.get_count("event.ExtentRelocated") == 1
+        simulation.get_archived_lsn(other_timeline) == Lsn(100)
     });
+    assert_eq!(simulation.get_archived_lsn(TIMELINE), Lsn(0));
     simulation.check_recovery();
+    simulation.wait_until(10, |simulation| {
+        simulation.get_archived_lsn(TIMELINE) == Lsn(100)
+    });
 }
 
 fn start_with_lost_range(settings: SimulationSettings) -> Simulation {
@@ -76,9 +89,7 @@ fn start_with_lost_range(settings: SimulationSettings) -> Simulation {
     simulation.set_disk_budget(64 * SEGMENT_BYTES);
     // The bytes leave the record caches.
     simulation.run_seconds(10);
-    MEMBERS
-        .into_iter()
-        .for_each(|node| simulation.lose_tails(node));
+    simulation.lose_partials(TIMELINE);
     simulation
 }
 
@@ -109,7 +120,7 @@ fn known_issue_range_that_every_replica_has_lost_blocks_a_move() {
         .contains(&SPARE_NODE);
     assert!(
         shows,
-        "known issue no longer shows: a move ends despite a lost extent; remove it from docs/known-issues.md and invert this test"
+        "known issue no longer shows: a move ends despite a lost range; remove it from docs/known-issues.md and invert this test"
     );
 }
 
@@ -138,15 +149,18 @@ fn joining_replica_awaits_its_offloads_unless_commits_need_it() {
 }
 
 #[test]
-fn move_keeps_an_isolated_member_with_the_only_copy_of_an_extent() {
-    let mut simulation = start_offloading_scenario(SimulationSettings::default());
+fn move_keeps_an_isolated_member_with_the_only_copy_of_offloaded_bytes() {
+    let mut simulation = start_small_disks(1500);
+    simulation.set_node_disk_budget(MEMBERS[0], 64 * SEGMENT_BYTES);
+    simulation.commit_bytes(900);
+    simulation.wait_until(10, |simulation| {
+        simulation.get_count("event.Offloaded") == 2
+    });
     simulation.set_disk_budget(64 * SEGMENT_BYTES);
     simulation.add_fault(Fault::Isolation(MEMBERS[0]));
     // The bytes leave the record caches.
     simulation.run_seconds(10);
-    for &node in &MEMBERS[1..] {
-        simulation.lose_tails(node);
-    }
+    simulation.lose_partials(TIMELINE);
     simulation.begin_move(MEMBERS[0]);
     simulation.run_seconds(120);
     if simulation

@@ -1,17 +1,18 @@
-//! Offloading on one node, above all from a disk on which version 0.4.0 has left many extents.
+//! A disk on which version 0.4.0 has left many extents in tail objects.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use walbroker_catalog::testing::build_catalog;
+use walbroker_core::partial_segments::ArchiveOutcome;
 use walbroker_core::progress::Incarnation;
 use walbroker_core::protocol::*;
-use walbroker_core::storage::{StoredState, StoredTimeline, TailId};
-use walbroker_core::{Generation, Lsn};
+use walbroker_core::storage::{StoredState, StoredTimeline, TailExtent, TailId};
+use walbroker_core::{FormatLevel, Generation, Lsn};
 use walbroker_health::{Cause, Finding};
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE};
-use crate::lifecycle::metadata::{ReplicaMetadata, TailExtent, decode_metadata};
+use crate::lifecycle::metadata::{ReplicaMetadata, decode_metadata};
 use crate::*;
 
 const EXTENT_COUNT: u64 = 3000;
@@ -76,6 +77,7 @@ fn start_fragmented_node() -> (LogNode, Objects) {
             offset: 0,
             range: Lsn(sequence)..Lsn(sequence + 1),
         }));
+    metadata.offloaded_range = Some(Lsn(0)..Lsn(EXTENT_COUNT));
     let node = start_node(vec![StoredTimeline {
         timeline: TIMELINE,
         start_lsn: Lsn(EXTENT_COUNT),
@@ -91,7 +93,11 @@ fn start_fragmented_node() -> (LogNode, Objects) {
 
 fn read_plan(objects: &Objects, plan: &ReadPlan) -> Vec<u64> {
     let parts = plan.parts.iter().flat_map(|part| match part {
-        ReadPart::Tail(tail, range) => &objects[tail][range.start as usize..range.end as usize],
+        ReadPart::Tail {
+            tail,
+            offset,
+            range,
+        } => &objects[tail][*offset as usize..][..(range.end - range.start) as usize],
         part => panic!("expected a tail object, but the plan has {part:?}"),
     });
     parts.copied().collect()
@@ -123,7 +129,7 @@ fn read_of_many_extents_returns_a_prefix() {
         }],
     );
     let plan = std::iter::from_fn(|| node.poll_action()).find_map(|action| match action {
-        Action::Read { plan, .. } => Some(plan),
+        Action::ReadWithPeers { plan, .. } => Some(plan),
         _ => None,
     });
     assert_eq!(
@@ -133,37 +139,57 @@ fn read_of_many_extents_returns_a_prefix() {
 }
 
 #[test]
-fn long_extent_list_is_merged_without_disk_pressure_and_despite_failures() {
-    let (mut node, mut objects) = start_fragmented_node();
-    for now in (0..2000).map(|tick_count| Instant::ZERO + TICK_INTERVAL * tick_count) {
+fn extents_are_converted_after_the_gate_despite_failures_and_only_then_deleted() {
+    let (mut node, objects) = start_fragmented_node();
+    let (gate_time, mut attempt_count) = (Instant::ZERO + Duration::from_mins(10), 0);
+    let (mut stored_extent_count, mut deletion_count) = (EXTENT_COUNT as usize, 0);
+    for now in (0..24_000).map(|tick_count| Instant::ZERO + TICK_INTERVAL * tick_count) {
+        node.context.format_level = if now < gate_time {
+            FormatLevel::POSITIONAL
+        } else {
+            FormatLevel::TAGGED
+        };
         node.handle_tick(now, DISK_USAGE);
         while let Some(action) = node.poll_action() {
             match action {
-                Action::Offload { tail, plans } => {
-                    let data = plans.iter().flat_map(|plan| read_plan(&objects, plan));
-                    objects.insert(tail, data.collect());
-                    let is_stored = tail.sequence % 5 > 0;
-                    node.handle_completion(
-                        now,
-                        Completion::Offload {
-                            tail,
-                            is_stored,
-                            unreadable_indexes: Vec::new(),
-                        },
-                    );
+                Action::Archive { task, plan, .. } => {
+                    assert!(now >= gate_time);
+                    assert_eq!(read_plan(&objects, &plan), Vec::from_iter(0..EXTENT_COUNT));
+                    attempt_count += 1;
+                    let outcome = (attempt_count > 4).then_some(ArchiveOutcome::Stored {
+                        end_lsn: plan.range.end,
+                        is_created: true,
+                        needs_sweep: false,
+                    });
+                    node.handle_completion(now, Completion::Archive { task, outcome });
                 }
-                Action::DeleteTail(tail) => drop(objects.remove(&tail)),
+                Action::DeleteTails => {
+                    assert_eq!(stored_extent_count, 0);
+                    deletion_count += 1;
+                }
                 _ => {}
             }
         }
-        if node.poll_write_batch().is_some() {
+        // A slow disk lets the node look for extents before their removal is durable.
+        if (now - Instant::ZERO).as_secs().is_multiple_of(20)
+            && let Some(operations) = node.poll_write_batch()
+        {
+            for operation in operations {
+                if let WriteOperation::SetMetadata { metadata, .. } = operation {
+                    let metadata: ReplicaMetadata = decode_metadata(&metadata).unwrap();
+                    stored_extent_count = metadata.extents.len();
+                }
+            }
             node.handle_write_synced(now, DISK_USAGE);
         }
     }
-    assert!(objects.len() <= 16, "{} objects", objects.len());
+    assert_eq!((attempt_count, deletion_count), (5, 1));
+    let range = Lsn(0)..Lsn(EXTENT_COUNT);
     let replica = node.replicas.get_replica(TIMELINE).unwrap();
-    let plan = replica.plan_read(Lsn(0)..Lsn(EXTENT_COUNT));
-    assert_eq!(read_plan(&objects, &plan), Vec::from_iter(0..EXTENT_COUNT));
+    assert_eq!(
+        replica.plan_read(range.clone()).parts,
+        [ReadPart::Partial(range)]
+    );
 }
 
 #[test]
@@ -174,20 +200,4 @@ fn offloading_does_not_count_as_progress_while_other_files_fill_the_disk() {
     assert!(!node.context.offloads.is_advancing(Instant::ZERO));
     node.handle_findings(&[]);
     assert!(node.context.offloads.is_advancing(Instant::ZERO));
-}
-
-#[test]
-fn clone_with_the_same_incarnation_uses_other_tail_ids() {
-    let [original, clone] = [1 << 40, 1 << 50].map(|seed| {
-        let (mut node, _) = start_fragmented_node();
-        node.set_tail_seed(seed);
-        (0..2000).find_map(|tick_count| {
-            node.handle_tick(Instant::ZERO + TICK_INTERVAL * tick_count, DISK_USAGE);
-            std::iter::from_fn(|| node.poll_action()).find_map(|action| match action {
-                Action::Offload { tail, .. } => Some(tail),
-                _ => None,
-            })
-        })
-    });
-    assert_ne!(original.unwrap(), clone.unwrap());
 }

@@ -1,0 +1,214 @@
+//! The requests of [`walbroker_core::partial_segments`]. An object holds its range as [`crate::blocks`],
+//! and then a checksum of the whole range, by which other nodes recognize it.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use object_store::PutOptions;
+use walbroker_core::partial_segments::{
+    self, ArchiveMode, ArchiveOutcome, PartialRead, PartialStore,
+};
+use walbroker_core::storage::MAX_PUT_DELAY;
+use walbroker_core::{Lsn, SegmentSize, TimelineId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::blocking::run_blocking;
+use crate::blocks::{compute_encoded_bytes, encode_blocks};
+use crate::digests::TRAILER_BYTES;
+use crate::keys::{format_partial_key, format_partial_prefix, parse_partial_key};
+use crate::{ObjectReference, RemoteStore, StoreError};
+
+const MAX_PARALLEL_READS: usize = 16;
+
+/// The partial segments of one timeline.
+#[derive(Clone, Copy, Debug)]
+pub struct PartialSegments<'a> {
+    store: &'a RemoteStore,
+    timeline: TimelineId,
+    segment_size: SegmentSize,
+    /// Whether other nodes must confirm each object that is read, as for a segment.
+    needs_confirmation: bool,
+}
+
+impl RemoteStore {
+    /// Returns a handle, and sends no request.
+    pub fn get_partials(
+        &self,
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+    ) -> PartialSegments<'_> {
+        PartialSegments {
+            store: self,
+            timeline,
+            segment_size,
+            needs_confirmation: false,
+        }
+    }
+}
+
+/// Turns the error for a missing or corrupt object into `None`.
+pub(crate) fn ignore_unreadable<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match result {
+        Err(error @ StoreError::Corrupt { .. }) => {
+            tracing::warn!(%error, "ignoring a corrupt object");
+            Ok(None)
+        }
+        Err(StoreError::NotFound { .. } | StoreError::MissingChecksums { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl PartialSegments<'_> {
+    /// Runs [`partial_segments::archive_range`]. What it has found stored survives a power loss.
+    pub async fn archive_range(
+        &self,
+        start_lsn: Lsn,
+        data: Bytes,
+        mode: ArchiveMode,
+    ) -> Result<ArchiveOutcome, StoreError> {
+        let outcome = partial_segments::archive_range(self, start_lsn, data, mode).await?;
+        if mode != ArchiveMode::Create {
+            self.sync_directory().await?;
+        }
+        Ok(outcome)
+    }
+
+    /// Like [`Self::archive_range`], but stores all of `data` or fails.
+    pub async fn store_range(&self, start_lsn: Lsn, data: Bytes) -> Result<(), StoreError> {
+        let key = format_partial_key(self.timeline, &(start_lsn..start_lsn + data.len() as u64));
+        match self
+            .archive_range(start_lsn, data, ArchiveMode::Complete)
+            .await?
+        {
+            ArchiveOutcome::Stored { .. } => Ok(()),
+            ArchiveOutcome::Mismatch => Err(StoreError::Mismatch { key }),
+        }
+    }
+
+    /// Runs [`partial_segments::read_range`], and returns [`StoreError::NotFound`] if a byte is missing.
+    pub async fn read_range(&self, range: Range<Lsn>) -> Result<Bytes, StoreError> {
+        let key = format_partial_key(self.timeline, &range);
+        let partials = Self {
+            needs_confirmation: true,
+            ..*self
+        };
+        partial_segments::read_range(&partials, range)
+            .await?
+            .ok_or(StoreError::NotFound { key })
+    }
+
+    /// Another process may not have synced the entry of an object that this one has read.
+    async fn sync_directory(&self) -> Result<(), StoreError> {
+        let key = format_partial_prefix(self.timeline);
+        self.store.sync_directory_entries(&key).await
+    }
+
+    async fn read_partial(&self, read: PartialRead) -> Result<Bytes, StoreError> {
+        let PartialRead { object, range } = read;
+        let offsets = range.start - object.start..range.end - object.start;
+        let key = format_partial_key(self.timeline, &object);
+        let end_offset = compute_encoded_bytes(object.end - object.start);
+        let read = self.store.read_payload(&key, offsets, Some(end_offset));
+        if !self.needs_confirmation {
+            return read.await;
+        }
+        let (data, digest) = tokio::try_join!(
+            read,
+            self.store.read_digest(&key, end_offset + TRAILER_BYTES)
+        )?;
+        let confirmation = self.store.get_segment_confirmation();
+        confirmation
+            .confirm_segment(ObjectReference { key, digest })
+            .await?;
+        Ok(data)
+    }
+
+    async fn put_partial(&self, range: Range<Lsn>, data: Bytes) -> Result<bool, StoreError> {
+        let key = format_partial_key(self.timeline, &range);
+        let encoded = run_blocking({
+            let (key, data) = (key.clone(), data.clone());
+            move || {
+                let mut encoded = encode_blocks(&key, &data);
+                encoded.extend(xxh3_64(&data).to_le_bytes());
+                Bytes::from(encoded)
+            }
+        })
+        .await;
+        match self.store.create_object(&key, encoded.clone()).await {
+            Err(StoreError::Mismatch { .. }) => {}
+            result => return result.map(|_| true),
+        }
+        // Only an object that fails its own checksums is replaced.
+        let object = range.clone();
+        match self.read_partial(PartialRead { object, range }).await {
+            Ok(stored) if stored == data => {}
+            Err(StoreError::Corrupt { .. }) => {}
+            result => return result.map(|_| false),
+        }
+        self.store
+            .send_put(&key, encoded, PutOptions::default())
+            .await?;
+        self.store.sync_directory_entries(&key).await?;
+        Ok(true)
+    }
+}
+
+impl PartialStore for PartialSegments<'_> {
+    type Error = StoreError;
+
+    fn get_segment_size(&self) -> SegmentSize {
+        self.segment_size
+    }
+
+    async fn list_partials(&self) -> Result<Vec<Range<Lsn>>, StoreError> {
+        self.store.get_suspension().require_inactive()?;
+        let prefix = format_partial_prefix(self.timeline);
+        let objects = self.store.list_objects(&prefix).await?;
+        let is_in_one_segment = |range: &Range<Lsn>| {
+            !range.is_empty()
+                && range.end - self.segment_size.round_down(range.start)
+                    <= self.segment_size.to_bytes()
+        };
+        let ranges = objects
+            .iter()
+            .filter_map(|object| Some(parse_partial_key(&object.key)?.1));
+        Ok(ranges.filter(is_in_one_segment).collect())
+    }
+
+    async fn read_partials(&self, reads: &[PartialRead]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        stream::iter(reads.to_vec())
+            .map(|read| self.read_partial(read).map(ignore_unreadable))
+            .buffered(MAX_PARALLEL_READS)
+            .try_collect()
+            .await
+    }
+
+    async fn read_segment(&self, range: Range<Lsn>) -> Result<Option<Bytes>, StoreError> {
+        let read = self
+            .store
+            .read_segment_piece(self.timeline, self.segment_size, range);
+        match read.await {
+            // The object is truncated.
+            Err(error) if error.is_invalid_range() => Ok(None),
+            result => ignore_unreadable(result),
+        }
+    }
+
+    async fn create_partial(&self, range: Range<Lsn>, data: Bytes) -> Result<bool, StoreError> {
+        let pending_uploads = self.store.get_pending_uploads();
+        let duration = self.store.get_max_write_duration(data.len() as u64);
+        pending_uploads.extend_deadline(self.timeline, duration);
+        self.put_partial(range, data)
+            .await
+            .inspect_err(|_| pending_uploads.extend_deadline(self.timeline, MAX_PUT_DELAY))
+    }
+
+    async fn delete_partials(&self, objects: Vec<Range<Lsn>>) -> Result<(), StoreError> {
+        self.sync_directory().await?;
+        let keys = objects
+            .iter()
+            .map(|range| format_partial_key(self.timeline, range));
+        self.store.delete_objects(keys.collect()).await
+    }
+}
