@@ -70,8 +70,6 @@ impl Simulation {
         self.world
             .catalog
             .iter_timelines()
-            // A writer that a seal has superseded repeats its announcement until its next append.
-            .filter(|spec| !self.world.history.seal_attempts.contains(&spec.id))
             .flat_map(|spec| {
                 spec.membership
                     .iter_nodes()

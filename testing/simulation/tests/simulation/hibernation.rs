@@ -288,3 +288,18 @@ fn replica_that_a_read_has_woken_stays_out_of_its_group_after_a_crash() {
     simulation.restart_node(node, Shutdown::Crash);
     assert!(!simulation.is_hibernating(node, TIMELINE));
 }
+
+/// Only the restarted replica tells the idle writer of the seal.
+#[test]
+fn writer_that_a_seal_has_superseded_keeps_no_replica_awake() {
+    let mut simulation = IdleFleet::start(0).simulation;
+    simulation.start_node(WRITER);
+    simulation.open_timeline(WRITER, TIMELINE);
+    simulation.check_hibernation();
+    simulation.seal_timeline(RIVAL_WRITER, TIMELINE);
+    simulation.check_hibernation();
+    assert!(simulation.has_writer(WRITER, TIMELINE));
+    simulation.restart_node(MEMBERS[0], Shutdown::Crash);
+    simulation.check_hibernation();
+    assert!(!simulation.has_writer(WRITER, TIMELINE));
+}

@@ -338,8 +338,11 @@ impl TimelineWriter {
             _ => {}
         }
         self.retry_count = self.retry_count.saturating_add(1);
+        // An idle writer would otherwise ask one sealed replica forever, and keep it awake.
+        let mut fencing_terms = self.replicas.iter().filter_map(Replica::find_fencing_term);
+        let may_be_sealed = fencing_terms.any(|term| term.is_sealed());
         for (index, node) in self.membership.iter_nodes().enumerate() {
-            if self.replicas[index].is_suspended {
+            if self.replicas[index].is_suspended || may_be_sealed {
                 self.synchronize_replica(context, node);
             }
         }
