@@ -223,10 +223,10 @@ fn early_offload_frees_nothing_before_its_checkpoint_and_is_not_repeated() {
         simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
     }
     simulation.run_seconds(40);
-    // The merges of those objects can take longer than their offloads.
-    for path in ["partial_put.Archive", "partial.Create"] {
+    // The merges of those objects can take longer than their offloads. Archival would follow later.
+    for (path, seconds) in [("partial_put.Archive", 100), ("partial.Create", 30)] {
         let put_count = simulation.get_count(path);
-        simulation.run_seconds(100);
+        simulation.run_seconds(seconds);
         assert!(
             put_count > 0 && simulation.get_count(path) == put_count,
             "{path}"
