@@ -48,3 +48,21 @@ These all have the separate files:
   bytes, like those of the reference fleet, merges runs a little later than before.
 
 **The target for writes is missed.**
+
+## Running digests
+
+Every replica read each segment back to compare it with the store, so uploads and comparisons alone read 1.0 times the bytes, and more in whole blocks.
+
+| Where the digest is kept | Verdict |
+|---|---|
+| In `Replica` | Rejected on paper. The state of XXH3 takes six more cache lines for each append, on the one thread that limits the node. |
+| In the log checkpoint, which has each timeline's bytes in order | Rejected on paper. Large appends bypass it, and the store knows no segment size. |
+| A CRC of the segment, with 8 bytes of state | Rejected on paper. It needs a new header, and segments of 0.5.0 nodes lack it. |
+| **In the driver, on a thread that gets every batch** | Chosen. No format or decision changes. The thread wakes for each 2 MiB, and also frees the batches. |
+
+A digest is only a cache, which is used if it equals the store's. In every other case the segment is read as before, so a replica that finds an object missing or
+different still uploads, or raises its alarm, from its disk.
+
+**What still finds a damaged local copy.** Every read checks its blocks, and the scrubber reads all live ones. A copy whose digest has matched is about to be discarded, so
+damage to it no longer matters, and is no longer repaired first. A defect of the log store that returned wrong bytes with valid checksums is still found on the uploader:
+its object comes from its disk, and both peers compare that with what they received. It is no longer found on those peers, until they upload or serve such bytes.

@@ -1,6 +1,8 @@
 //! Writes batches to the log store: small ones on the event loop's thread, and the others on a
 //! thread of their own, so that the loop receives the next batch meanwhile.
 
+mod running_digests;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
@@ -13,6 +15,8 @@ use walbroker_core::storage::WriteOperation;
 use walbroker_log_node_core::DiskUsage;
 use walbroker_log_store::{LogReader, LogRepairer, LogStore, StoreError};
 use walbroker_remote_store::DetachedFiles;
+
+pub(crate) use self::running_digests::RunningDigests;
 
 /// A node whose write lasts this long yields its id to a replacement, as a silent one does.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +34,8 @@ const OPERATION_BYTES: usize = 128;
 const MAX_INLINE_DURATION: Duration = Duration::from_millis(3);
 
 type WriteResult = Result<(), StoreError>;
+/// Shared with [`RunningDigests`], whose thread usually frees it.
+type Batch = Arc<Vec<WriteOperation>>;
 
 struct SharedStore {
     /// `None` after a failure: the store is dropped before its error is reported, so that it can
@@ -43,14 +49,13 @@ struct SharedStore {
 /// A write that the caller of [`Disk::start_write`] must execute.
 pub(crate) struct InlineWrite {
     shared: Arc<SharedStore>,
-    operations: Vec<WriteOperation>,
+    operations: Batch,
 }
 
 impl InlineWrite {
     /// Returns `None` if the store has failed earlier, which [`Disk::wait_for_sync`] reports.
-    pub(crate) fn execute_write(&mut self) -> Option<WriteResult> {
-        self.shared
-            .write_batch(&std::mem::take(&mut self.operations), || {})
+    pub(crate) fn execute_write(&self) -> Option<WriteResult> {
+        self.shared.write_batch(&self.operations, || {})
     }
 
     /// Passes `result` to [`Disk::wait_for_sync`].
@@ -73,7 +78,7 @@ pub(crate) struct Disk {
     shared: Arc<SharedStore>,
     budget_bytes: u64,
     reported_peak_bytes: u64,
-    batches: SyncSender<Vec<WriteOperation>>,
+    batches: SyncSender<Batch>,
     results: mpsc::UnboundedReceiver<WriteResult>,
 }
 
@@ -121,6 +126,7 @@ impl Disk {
     pub(crate) fn start_write(
         &mut self,
         operations: Vec<WriteOperation>,
+        digests: &RunningDigests,
         pause: Duration,
     ) -> Option<InlineWrite> {
         self.last_write_time = Instant::now();
@@ -128,7 +134,10 @@ impl Disk {
             WriteOperation::Append { data, .. } => OPERATION_BYTES + data.len(),
             _ => OPERATION_BYTES,
         });
-        self.is_last_write_small = sizes.sum::<usize>() <= MAX_INLINE_BYTES;
+        let byte_count = sizes.sum();
+        let operations = Batch::new(operations);
+        digests.push_batch(operations.clone(), byte_count);
+        self.is_last_write_small = byte_count <= MAX_INLINE_BYTES;
         if self.is_last_write_small && self.write_duration <= MAX_INLINE_DURATION.max(pause) {
             let shared = self.shared.clone();
             return Some(InlineWrite { shared, operations });
@@ -189,10 +198,10 @@ fn maintain_idle_store(store: &mut LogStore) -> WriteResult {
 }
 
 impl SharedStore {
-    fn write_batches(&self, batches: Receiver<Vec<WriteOperation>>) {
+    fn write_batches(&self, batches: Receiver<Batch>) {
         loop {
             let result = match batches.recv_timeout(IDLE_POLL_INTERVAL) {
-                // The loop acknowledges the batch while this thread indexes and frees it.
+                // The loop acknowledges the batch while this thread indexes it.
                 Ok(operations) => {
                     self.write_batch(&operations, || self.report_result(Some(Ok(()))))
                 }

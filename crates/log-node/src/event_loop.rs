@@ -26,7 +26,7 @@ use walbroker_remote_store::CatalogClient;
 use walbroker_service::{Inspection, ObjectVerifier, ServiceContext};
 
 use crate::LogNodeSettings;
-use crate::disk::{Disk, InlineWrite};
+use crate::disk::{Disk, InlineWrite, RunningDigests};
 use crate::health::HealthHooks;
 use crate::metrics::Metrics;
 use crate::read_ahead::Prefetcher;
@@ -60,6 +60,7 @@ pub(crate) struct EventLoop {
     catalog: CatalogClient,
     catalog_versions: watch::Receiver<Arc<Catalog>>,
     disk: Disk,
+    digests: Arc<RunningDigests>,
     storage: Storage,
     cache_directory: std::path::PathBuf,
     tasks: JoinSet<Vec<Completion>>,
@@ -114,8 +115,13 @@ impl EventLoop {
         let mut catalog_versions = catalog.subscribe();
         // The catalog may have advanced since the node was recovered.
         catalog_versions.mark_changed();
+        let digests = RunningDigests::start(Box::new({
+            let catalog = catalog.clone();
+            move |timeline| Some(catalog.get_catalog().get_timeline(timeline)?.segment_size)
+        }));
         Ok(Self {
             node,
+            digests,
             clock,
             context: context.clone(),
             metrics: metrics.clone(),
@@ -343,7 +349,8 @@ impl EventLoop {
         self.health.track_changes(&self.clock, &self.node);
         let write = self.node.poll_write_batch().and_then(|operations| {
             self.health.start_write();
-            self.disk.start_write(operations, self.pacer.get_interval())
+            self.disk
+                .start_write(operations, &self.digests, self.pacer.get_interval())
         });
         while let Some((session, mut responses)) = self.node.poll_responses() {
             if !self.sessions.send_responses(session.0, &mut responses) {
@@ -394,7 +401,12 @@ impl EventLoop {
                 plan,
                 segment,
                 may_delegate,
-            } => self.start_task(|storage| storage.compare_segment(plan, segment, may_delegate)),
+            } => {
+                let digests = self.digests.clone();
+                self.start_task(|storage| {
+                    storage.compare_segment(plan, segment, digests, may_delegate)
+                })
+            }
             Action::Archive { task, plan, mode } => {
                 self.start_task(|storage| storage.archive_range(task, plan, mode))
             }

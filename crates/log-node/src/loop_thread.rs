@@ -91,7 +91,7 @@ impl Shared {
     fn drive_loop(&self, mut driver: Box<Driver>) -> anyhow::Result<Exit> {
         let is_cancelled = || (self.result.lock().as_ref()).is_none_or(oneshot::Sender::is_closed);
         while !is_cancelled() && !driver.event_loop.advance_drain() {
-            if let Some(mut write) = driver.event_loop.flush_outputs()? {
+            if let Some(write) = driver.event_loop.flush_outputs()? {
                 *self.slot.lock() = Some(driver);
                 self.set_timer(INLINE_WRITE_TIMEOUT)?;
                 let result = write.execute_write();

@@ -65,6 +65,7 @@ cfg_if::cfg_if! {
         mod retry;
         mod segment_confirmation;
         mod segment_gaps;
+        mod segment_hasher;
         mod segments;
         mod settings;
         mod store;
@@ -86,6 +87,7 @@ cfg_if::cfg_if! {
         pub use permissions::{make_directory_private, make_path_private};
         pub use retry::retry_transient;
         pub use segment_gaps::{read_incomplete_timelines, write_incomplete_timelines};
+        pub use segment_hasher::SegmentHasher;
         pub use segments::{compute_segment_digest, compute_suffix_digest};
         pub use settings::{StoreCredentials, StoreSettings};
         pub use store::{CreateOutcome, RemoteStore, StoredObject};

@@ -29,16 +29,34 @@ pub(crate) const MAX_COMPARISON_BYTES: u64 = 16 << 20;
 const COMPARISON_READ_BYTES: u64 = 2 << 20;
 
 /// At most 128 blocks keep the header at half of S3's 2 KiB limit on metadata.
-fn get_block_bytes(segment_size: SegmentSize) -> u64 {
+pub(crate) fn get_block_bytes(segment_size: SegmentSize) -> u64 {
     (segment_size.to_bytes() / 128)
         .max(64 << 10)
         .min(segment_size.to_bytes())
 }
 
-fn format_checksums(data: &[u8], block_bytes: u64) -> String {
+fn compute_checksums(data: &[u8], block_bytes: u64) -> impl Iterator<Item = u32> {
     data.chunks(block_bytes as usize)
-        .map(|block| format!("{:0CHECKSUM_DIGITS$x}", xxh3_64(block) as u32))
-        .collect()
+        .map(|block| xxh3_64(block) as u32)
+}
+
+fn join_checksums(checksums: impl IntoIterator<Item = u32>) -> String {
+    let format_checksum = |checksum| format!("{checksum:0CHECKSUM_DIGITS$x}");
+    checksums.into_iter().map(format_checksum).collect()
+}
+
+fn format_checksums(data: &[u8], block_bytes: u64) -> String {
+    join_checksums(compute_checksums(data, block_bytes))
+}
+
+pub(crate) fn build_digest(
+    byte_count: u64,
+    checksums: impl IntoIterator<Item = u32>,
+) -> ObjectDigest {
+    ObjectDigest {
+        byte_count,
+        checksum: xxh3_64(join_checksums(checksums).as_bytes()),
+    }
 }
 
 fn find_header(part: &ObjectPart) -> Option<Bytes> {
@@ -48,10 +66,10 @@ fn find_header(part: &ObjectPart) -> Option<Bytes> {
 
 /// Returns the digest of a complete segment.
 pub fn compute_segment_digest(segment_size: SegmentSize, data: &[u8]) -> ObjectDigest {
-    ObjectDigest {
-        byte_count: data.len() as u64,
-        checksum: xxh3_64(format_checksums(data, get_block_bytes(segment_size)).as_bytes()),
-    }
+    build_digest(
+        data.len() as u64,
+        compute_checksums(data, get_block_bytes(segment_size)),
+    )
 }
 
 /// Returns the first checksum block that lies wholly in a segment's `suffix`, and the digest of the

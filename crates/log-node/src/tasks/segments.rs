@@ -1,5 +1,7 @@
 //! Uploading complete segments, and comparing stored ones with this node's bytes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tokio::sync::SemaphorePermit;
 use walbroker_catalog::NodeState;
@@ -12,6 +14,7 @@ use walbroker_remote_store::{
 };
 
 use super::Storage;
+use crate::disk::RunningDigests;
 
 /// The log bytes that all comparisons hold in memory. A larger segment is compared alone.
 pub(super) const MAX_COMPARISON_BYTES: u64 = 16 << 20;
@@ -52,12 +55,13 @@ impl Storage {
         self,
         plan: ReadPlan,
         segment: SegmentIndex,
+        digests: Arc<RunningDigests>,
         may_delegate: bool,
     ) -> Completion {
         let timeline = plan.timeline;
-        let result = (self
-            .match_or_store_segment(plan, segment, may_delegate)
-            .await)
+        let result = self
+            .match_or_store_segment(plan, segment, &digests, may_delegate)
+            .await
             .inspect_err(
                 |error| tracing::warn!(%timeline, %segment, %error, "segment comparison failed"),
             );
@@ -72,6 +76,7 @@ impl Storage {
         &self,
         plan: ReadPlan,
         segment: SegmentIndex,
+        digests: &RunningDigests,
         may_delegate: bool,
     ) -> anyhow::Result<UploadOutcome> {
         let (key, byte_count) = (
@@ -83,6 +88,11 @@ impl Storage {
             Err(error) if !may_delegate => return Err(error.into()),
             result => result,
         };
+        if let Ok(Some(digest)) = stored_digest
+            && digests.find_digest(plan.timeline, segment) == Some(digest)
+        {
+            return Ok(UploadOutcome::Stored);
+        }
         let permits = self.reserve_comparison_bytes(byte_count).await?;
         let stored_digest = match stored_digest {
             Err(error) if self.verifier.is_backing_off() => return Err(error.into()),

@@ -9,6 +9,7 @@ use walbroker_core::protocol::{
     SessionRole,
 };
 use walbroker_core::{Lsn, NodeId, TimelineId, WriterId};
+use walbroker_harness::store_service::{StoreService, StoreServiceSettings};
 use walbroker_local_cluster::NodeName;
 use walbroker_proto::Identity;
 use walbroker_proto::log::open_session;
@@ -376,4 +377,57 @@ async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
     let end_lsn = writer.append("s").await.unwrap();
     let data = reader.read_range(TIMELINE, Lsn(0)..end_lsn).await.unwrap();
     assert_eq!(data, "records");
+}
+
+#[tokio::test]
+async fn only_the_uploader_reads_a_segment_from_its_disk() {
+    const LOG_BYTES: u64 = 48 << 20;
+    let directory = tempfile::tempdir().unwrap();
+    let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    let cluster = TestCluster::start(|settings| {
+        (settings.store, settings.page_server_count) = (Some(store.get_store_settings("log")), 0);
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::NONE),
+        ..TimelineRequest::new(TIMELINE)
+    };
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&[request]).await.unwrap();
+    let nodes = [1, 2, 3].map(NodeId);
+    // The first counter, `rchar`, includes reads of files, but not `recv`.
+    let count_read_bytes = || -> u64 {
+        let pids = nodes.map(|node| cluster.get_node(NodeName::LogNode(node)).get_pid().unwrap());
+        let texts = pids.map(|pid| std::fs::read_to_string(format!("/proc/{pid}/io")).unwrap());
+        let counts = texts
+            .iter()
+            .map(|text| text.split_whitespace().nth(1).unwrap());
+        counts.map(|count| count.parse::<u64>().unwrap()).sum()
+    };
+    let writer = client.open_writer(TIMELINE).await.unwrap();
+    let initial_bytes = count_read_bytes();
+    for lsn in (1..=LOG_BYTES >> 16).map(|count| Lsn(count << 16)) {
+        writer.append(vec![7; 1 << 16]).await.unwrap();
+        // A replica that fell behind would make a peer read its disk.
+        for node in nodes.into_iter().filter(|_| lsn.0 % (4 << 20) == 0) {
+            wait_until("the replica has the bytes", async || {
+                let state = client.get_reader().get_replica_state(node, TIMELINE).await;
+                state.is_ok_and(|state| state.progress.flush_lsn == lsn)
+            })
+            .await;
+        }
+    }
+    for node in nodes {
+        wait_until("the replica has trimmed the log", async || {
+            let state = client.get_reader().get_replica_state(node, TIMELINE).await;
+            state.is_ok_and(|state| state.progress.start_lsn == Lsn(LOG_BYTES))
+        })
+        .await;
+    }
+    let read_bytes = count_read_bytes() - initial_bytes;
+    assert!(
+        (LOG_BYTES..2 * LOG_BYTES).contains(&read_bytes),
+        "the nodes have read {read_bytes} bytes"
+    );
 }
