@@ -8,7 +8,7 @@ use std::ops::Range;
 use fixedbitset::FixedBitSet;
 use rustc_hash::FxHashMap;
 use walbroker_core::TimelineId;
-use walbroker_core::prefetch::prefetch_object;
+use walbroker_core::prefetch::{prefetch_address, prefetch_object};
 
 use super::replica::Replica;
 
@@ -198,6 +198,10 @@ impl ReplicaTable {
     /// the processor's caches, and a batch touches most only once.
     #[inline]
     pub(super) fn prefetch_ahead(&self, indexes: &[ReplicaIndex], position: usize) {
+        let later_index = indexes.get(position + 3 * PREFETCH_DISTANCE);
+        if let Some(pointer) = later_index.and_then(|index| self.replicas.get(index.0 as usize)) {
+            prefetch_address(pointer);
+        }
         let last = position + PREFETCH_DISTANCE;
         let first = if position == 0 { 0 } else { last };
         for index in indexes.iter().take(last + 1).skip(first) {
