@@ -1,10 +1,10 @@
 # shellcheck shell=bash
-# The PostgreSQL tests: all of them on the oldest and the newest version, and the module's on the others.
+# The PostgreSQL tests: all of them on the oldest and the newest version, the module's on the others, and 100 servers of those two at once.
 default_steps+=(test_postgres test_postgres_versions)
 
 test_postgres() {
-  install_debian_packages postgresql openssl
-  cargo test --locked --workspace --test postgres -- --ignored
+  install_debian_packages postgresql openssl patroni etcd-server python3-etcd
+  cargo test --locked --workspace --test postgres -- --ignored --skip fleet::
 }
 
 # Runs the tests that match the filters "${@:2}" on conda-forge's build of version $1.
@@ -17,8 +17,10 @@ run_postgres_tests() {
 }
 
 test_postgres_versions() {
-  install_debian_packages openssl
+  install_debian_packages postgresql openssl
   run_postgres_tests 16 module:: requirements::
   run_postgres_tests 17 module:: requirements::
-  run_postgres_tests 18
+  run_postgres_tests 18 --skip fleet:: --skip patroni::
+  PATH=$TEMPORARY_DIRECTORY/postgresql-18/bin:$PATH WALBROKER_TEST_OTHER_PG_CONFIG=/usr/bin/pg_config \
+    cargo test --locked --workspace --test postgres -- --ignored fleet::
 }

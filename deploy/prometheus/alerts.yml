@@ -85,7 +85,7 @@ groups:
         expr: max without (instance, job) (walbroker_fleet_absent_ingest)
         labels: { severity: critical }
         annotations:
-          summary: "Nothing ingests the WAL of timeline {{ $labels.timeline }}, so its commits wait. `walbroker timeline status` shows the cause."
+          summary: "Nothing ingests the WAL of {{ with $labels.database }}database {{ . }}, {{ end }}timeline {{ $labels.timeline }}, so its commits wait. `walbroker timeline status` shows the cause."
 
   - name: walbroker-soft-state
     rules:

@@ -40,7 +40,7 @@ pub(crate) struct FleetMetrics {
     nodes: Family<[(&'static str, String); 1], Gauge>,
     disconnected_nodes: Family<[(&'static str, String); 1], Gauge>,
     timelines_without_quorum: Gauge,
-    absent_ingest: Family<[(&'static str, String); 1], Gauge>,
+    absent_ingest: Family<[(&'static str, String); 2], Gauge>,
     /// Empty until the first scan, because the values are unknown.
     lag_bytes: Family<[(&'static str, &'static str); 1], Gauge>,
     max_lag_bytes: Family<[(&'static str, &'static str); 1], Gauge>,
@@ -94,7 +94,12 @@ impl FleetMetrics {
             let no_quorum_count: u64 = counts.sum();
             self.timelines_without_quorum.set(no_quorum_count as i64);
             let absences = results.iter().flat_map(|health| &health.absent_ingestions);
-            let labels = absences.map(|(timeline, _)| [("timeline", timeline.to_string())]);
+            let labels = absences.map(|(timeline, absence)| {
+                [
+                    ("timeline", timeline.to_string()),
+                    ("database", absence.database.clone().unwrap_or_default()),
+                ]
+            });
             let previous_labels = std::mem::replace(&mut absent_labels, labels.collect());
             for labels in &absent_labels {
                 self.absent_ingest.get_or_create(labels).set(1);

@@ -6,7 +6,7 @@ use walbroker_catalog::{CatalogScope, TimelineSpec};
 use walbroker_client_core::consumer::ConsumerSettings;
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId, WriterKind};
-use walbroker_proto::{Transport, TransportSettings};
+use walbroker_proto::{Identity, Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, CatalogQuery};
 #[cfg(feature = "store")]
 use walbroker_remote_store::{RemoteStore, StoreSettings};
@@ -291,7 +291,10 @@ impl Client {
 
     /// Ends `timeline` permanently, and returns its end: see [`LogWriter::seal_timeline`].
     pub async fn seal_timeline(&self, timeline: TimelineId) -> Result<Lsn, ClientError> {
-        self.transport.require_administrator()?;
+        // A gateway links a promoted server for an administrator.
+        if !matches!(self.transport.get_own_identity(), Identity::Gateway(_)) {
+            self.transport.require_administrator()?;
+        }
         self.find_timeline(timeline).await?;
         self.writer.seal_timeline(timeline).await
     }

@@ -80,7 +80,7 @@ impl Contact {
         responses.boxed()
     }
 
-    async fn wait_for_isolation(self) -> Status {
+    pub(crate) async fn wait_for_isolation(self) -> Status {
         let mut receiver = self.is_isolated.subscribe();
         _ = receiver.wait_for(|&is_isolated| is_isolated).await;
         Failure::new(Reason::Unavailable, ISOLATION_REASON).into()

@@ -8,6 +8,7 @@ mod holds;
 mod lookups;
 mod metrics;
 mod permits;
+mod postgres;
 mod rates;
 mod reads;
 mod reports;
@@ -27,15 +28,18 @@ use tokio::runtime::Builder;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
-use walbroker_client::Client;
 use walbroker_client::internal::{TimelinePins, connect_with_pins};
+use walbroker_client::{CatalogClient, Client};
+use walbroker_postgres::WalSender;
 use walbroker_proto::format_error_chain;
 use walbroker_proto::v1::GatewayReport;
+use walbroker_remote_store::CatalogQuery;
 use walbroker_service::ServiceContext;
 
 use self::contact::Contact;
 use self::lookups::Lookups;
 use self::metrics::Metrics;
+pub use self::postgres::PostgresSettings;
 pub use self::settings::GatewaySettings;
 use self::writer_task::WriterTask;
 use self::writes::Writers;
@@ -57,10 +61,35 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     let (transport, shutdown) = (&context.transport, &context.shutdown);
     let listener = transport.bind_listener(settings.node.listen).await?;
     let pins = TimelinePins::new(settings.max_idle_timelines);
-    let connecting = connect_client(&settings, &pins, &context);
-    let Some(client) = shutdown.run_until_cancelled(connecting).await.transpose()? else {
+    let pool_query = CatalogQuery {
+        database_pool: Some(settings.postgres.pg_pool.clone()),
+        ..CatalogQuery::default()
+    };
+    let connecting = futures::future::try_join(
+        connect_catalog(&settings, CatalogQuery::default(), Some(&pins), &context),
+        connect_catalog(&settings, pool_query, None, &context),
+    );
+    let Some((catalog, pool_catalog)) =
+        shutdown.run_until_cancelled(connecting).await.transpose()?
+    else {
         return Ok(());
     };
+    let client = Client::new(transport.clone(), catalog, settings.timeout);
+    let contact = Contact::default();
+    if let Some(address) = settings.postgres.pg_listen {
+        let (listener, sender) = (
+            transport.bind_listener(address).await?,
+            WalSender::new(client.clone(), pins.clone()),
+        );
+        tokio::spawn(postgres::serve_standbys(
+            listener,
+            sender,
+            contact.clone(),
+            context.clone(),
+        ));
+    }
+    let ingestion = postgres::ingest_databases(settings.clone(), pool_catalog, context.clone());
+    let databases = postgres::create_service(settings.clone(), transport.clone());
     let lookups = Arc::new(Lookups::new(client.clone(), pins));
     let metrics = Metrics::new(&mut context.metrics.lock());
     let (mut tasks, stop) = (JoinSet::new(), CancellationToken::new());
@@ -96,16 +125,21 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     let send_reports =
         |broker| reports::send_reports(broker, report.clone(), metrics.clone(), context.clone());
     let reporters = JoinSet::from_iter(settings.brokers.into_iter().map(send_reports));
-    let contact = Contact::default();
     let probes = contact
         .clone()
         .probe_nodes(client.clone(), context.readiness.clone());
     tokio::spawn(shutdown.clone().run_until_cancelled_owned(probes));
     let routes = service::create_routes(client, contact, lookups, writers, metrics, &context);
+    let routes = routes.add_service(databases);
     tracing::info!(%address, "the gateway is listening");
     context.readiness.set_ready(true);
+    let serving = async {
+        Ok(transport
+            .serve_routes(listener, routes, shutdown.cancelled())
+            .await?)
+    };
     tokio::select! {
-        result = transport.serve_routes(listener, routes, shutdown.cancelled()) => result?,
+        result = futures::future::try_join(serving, ingestion) => result.map(drop)?,
         Some(result) = tasks.join_next() => return Ok(result?),
     }
     stop.cancel();
@@ -114,23 +148,24 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     Ok(())
 }
 
-/// Waits until a node has sent the catalog's nodes. The client follows only the timelines in use.
-async fn connect_client(
+/// Waits until a node has answered `query`. With `pins`, the catalog follows only the timelines in use.
+async fn connect_catalog(
     settings: &GatewaySettings,
-    pins: &TimelinePins,
+    query: CatalogQuery,
+    pins: Option<&TimelinePins>,
     context: &ServiceContext,
-) -> anyhow::Result<Client> {
+) -> anyhow::Result<CatalogClient> {
     let (transport, timeout) = (&context.transport, settings.timeout);
     let wait_reason = "no address in nodes has answered";
     context.readiness.set_wait_reason(Some(wait_reason));
     loop {
-        let (query, pins) = (Default::default(), Some(pins.clone()));
+        let (query, pins) = (query.clone(), pins.cloned());
         match connect_with_pins(transport, &settings.nodes, query, pins, timeout).await {
             Err(error) if error.is_transient() => {
                 tracing::warn!(cause = format_error_chain(&error), "{wait_reason}");
                 tokio::time::sleep(CONNECT_RETRY_DELAY).await;
             }
-            result => return Ok(Client::new(transport.clone(), result?, timeout)),
+            result => return Ok(result?),
         }
     }
 }

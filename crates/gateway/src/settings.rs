@@ -50,6 +50,8 @@ pub struct GatewaySettings {
     /// How long a call waits without progress before it fails with UNAVAILABLE
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_timeout)]
     pub timeout: Duration,
+    #[command(flatten)]
+    pub postgres: crate::PostgresSettings,
 }
 
 impl GatewaySettings {

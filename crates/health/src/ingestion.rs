@@ -18,6 +18,7 @@ const MIN_REPLICA_COUNT: usize = 2;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct AbsentIngestion {
+    pub database: Option<String>,
     /// `None` if no process reports on the timeline.
     pub error: Option<String>,
 }
@@ -44,8 +45,11 @@ pub(super) fn diagnose_absences(
 ) -> Option<Finding> {
     let (_, first) = absences.first_key_value()?;
     let names = absences
-        .keys()
-        .map(|timeline| format!("timeline {timeline}"));
+        .iter()
+        .map(|(timeline, absence)| match &absence.database {
+            Some(name) => format!("database {name}, timeline {timeline}"),
+            None => format!("timeline {timeline}"),
+        });
     let mut names = Vec::from_iter(names.take(MAX_NAMED_COUNT));
     names[0] += ": ";
     names[0] += first.error.as_deref().unwrap_or("no process reports on it");

@@ -14,7 +14,7 @@ use walbroker_core::protocol::{
 use walbroker_core::rules::Acceptor;
 use walbroker_core::timeouts::{INGESTION_ABSENCE_TIMEOUT, INGESTION_REPORT_LIFETIME};
 use walbroker_core::{FormatLevel, Instant, TimelineId, WriterKind};
-use walbroker_health::AbsentIngestion;
+use walbroker_health::{AbsentIngestion, MAX_ABSENT_INGESTION_COUNT};
 
 use crate::authorization::{is_trusted_writer, is_visible};
 use crate::context::Context;
@@ -76,8 +76,12 @@ impl Context {
         let state = match report.map(|report| &report.condition) {
             _ if acceptor.promise.term.is_sealed() => IngestionState::Sealed,
             Some(IngestionCondition::Streaming(_)) => IngestionState::Streaming,
+            // An `ingest` of version 0.5.0 was a generic writer, and recorded no shutdown.
             None | Some(IngestionCondition::Unreachable(_))
-                if kind == Some(WriterKind::StoppedPostgres) =>
+                if matches!(
+                    kind,
+                    Some(WriterKind::StoppedPostgres | WriterKind::Generic)
+                ) =>
             {
                 IngestionState::Stopped
             }
@@ -108,9 +112,16 @@ impl LogNode {
 
     /// Follows `applied_catalog`. [`Self::review_ingestions`] removes a deleted timeline.
     pub(crate) fn track_ingestion(&mut self, timeline: TimelineId) {
-        let (context, catalog) = (&mut self.context, self.applied_catalog.as_ref());
-        if let Some(spec) = catalog.and_then(|catalog| catalog.get_timeline(timeline)) {
-            context.ingestions.expect_ingestion(context.now, &spec);
+        let catalog = self.applied_catalog.as_ref();
+        if timeline.has_postgres_format()
+            && let Some(spec) = catalog.and_then(|catalog| catalog.get_timeline(timeline))
+            && self
+                .find_ingestion_status(timeline)
+                .is_none_or(|(_, status)| status.state == IngestionState::Absent)
+        {
+            self.context
+                .ingestions
+                .expect_ingestion(self.context.now, &spec);
         }
     }
 
@@ -171,16 +182,21 @@ impl LogNode {
             .map(|(&timeline, _)| timeline)
     }
 
-    /// Removes the entries of the timelines that need no ingestion.
+    /// Removes the entries of the timelines that need no ingestion, as far as a report's sample reaches.
     pub(crate) fn review_ingestions(&mut self, now: Instant) {
         if self.context.format_level < FormatLevel::TAGGED {
             let entries = self.context.ingestions.entries.values_mut();
             return entries.for_each(|entry| entry.streaming_time = now);
         }
-        let unneeded = self
-            .iter_overdue_timelines(now, INGESTION_REPORT_LIFETIME)
-            .filter(|&timeline| self.find_absent_ingestion(timeline).is_none());
-        for timeline in Vec::from_iter(unneeded) {
+        let (mut unneeded, mut absent_count) = (Vec::new(), 0);
+        for timeline in self.iter_overdue_timelines(now, INGESTION_REPORT_LIFETIME) {
+            match self.find_absent_ingestion(timeline) {
+                None => unneeded.push(timeline),
+                Some(_) if absent_count == MAX_ABSENT_INGESTION_COUNT => break,
+                Some(_) => absent_count += 1,
+            }
+        }
+        for timeline in unneeded {
             self.context.ingestions.entries.remove(&timeline);
         }
     }
@@ -192,17 +208,36 @@ impl LogNode {
             .as_ref()
             .and_then(|report| report.condition.get_error());
         (status.state == IngestionState::Absent).then(|| AbsentIngestion {
+            database: self
+                .applied_catalog
+                .as_ref()
+                .and_then(|catalog| Some(catalog.find_database(timeline)?.name.clone())),
             error: error.map(str::to_owned),
         })
     }
 
-    /// Returns the timelines whose primary has been without ingestion for the timeout.
+    /// Returns the first timelines whose primary has been without ingestion for the timeout, and all
+    /// such among `requested`. The loss of a pool's gateways therefore costs the event loop little.
     pub(crate) fn list_absent_ingestions(
         &self,
         now: Instant,
+        requested: &[TimelineId],
     ) -> BTreeMap<TimelineId, AbsentIngestion> {
-        self.iter_overdue_timelines(now, INGESTION_ABSENCE_TIMEOUT)
-            .filter_map(|timeline| Some((timeline, self.find_absent_ingestion(timeline)?)))
+        let entries = &self.context.ingestions.entries;
+        let find_absence = |&timeline: &TimelineId| {
+            let is_overdue =
+                now - entries.get(&timeline)?.streaming_time >= INGESTION_ABSENCE_TIMEOUT;
+            Some((
+                timeline,
+                is_overdue.then(|| self.find_absent_ingestion(timeline))??,
+            ))
+        };
+        let overdue = self.iter_overdue_timelines(now, INGESTION_ABSENCE_TIMEOUT);
+        let sample = overdue
+            .filter_map(|timeline| find_absence(&timeline))
+            .take(MAX_ABSENT_INGESTION_COUNT);
+        sample
+            .chain(requested.iter().filter_map(find_absence))
             .collect()
     }
 }

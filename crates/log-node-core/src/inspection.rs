@@ -107,7 +107,7 @@ impl LogNode {
                 })
                 .take(MAX_REPORTED_MOVE_COUNT)
                 .collect(),
-            absent_ingestions: self.list_absent_ingestions(now),
+            absent_ingestions: self.list_absent_ingestions(now, timelines),
             unconsumed_timelines: observations
                 .iter_unconsumed(now)
                 .filter_map(|timeline| Some((timeline, self.get_membership(timeline)?.members)))

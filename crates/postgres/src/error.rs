@@ -181,13 +181,23 @@ pub enum PostgresError {
     )]
     RejectedTimeline(TimelineId),
     #[error(
-        "this standby has primary_conninfo, so it would replay WAL that no quorum has, and that a failover can abandon: remove that setting and start it again, or add --allow-streaming to restore_command"
+        "this standby has primary_conninfo, so it would replay WAL that no quorum has, and that a failover can abandon: stream from a gateway with user=NAME@walbroker or remove that setting, and start it again, or add --allow-streaming to restore_command"
     )]
     StreamingStandby,
     #[error(
         "`postgres -C {0}` fails in the data directory: correct the server's configuration files, or add --allow-streaming to restore_command"
     )]
     UnreadableSetting(&'static str),
+    #[error(
+        "the name or the server belongs to the database {name} of tenant {tenant}, with timeline {timeline}: check --name, --tenant and the server, and give a copy a new name and --independent"
+    )]
+    OtherDatabase {
+        name: String,
+        timeline: TimelineId,
+        tenant: TenantId,
+    },
+    #[error("{} has no valid line START WAL LOCATION", .0.display())]
+    InvalidBackupLabel(PathBuf),
     #[error("invalid WAL file name {0:?}")]
     InvalidFileName(String),
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]

@@ -17,10 +17,11 @@ use crate::names::{SlotName, parse_lsn};
 use crate::promotion::{Successor, has_seal_promise};
 use crate::replication::SlotState;
 use crate::requirements::check_requirements;
+use crate::sender::USER_SUFFIX;
 use crate::server::Server;
 use crate::setup::require_administrator;
 use crate::slots::SlotManager;
-use crate::{PostgresError, PrimarySettings};
+use crate::{DatabaseReference, PostgresError, PrimarySettings};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -31,7 +32,7 @@ const REPLAY_SLACK: Duration = Duration::from_secs(5);
 /// The default wait of `pg_promote`.
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Seals `timeline`, waits until the standby has replayed all of it, promotes the standby, and
+/// Seals the timeline of `reference`, waits until the standby has replayed all of it, promotes the standby, and
 /// returns its new, linked timeline and whether the standby was the consumer. After an error it can
 /// be repeated, with any standby.
 ///
@@ -40,11 +41,12 @@ pub async fn fail_over(
     client: &Client,
     standby: &PrimarySettings,
     database: &str,
-    timeline: TimelineId,
+    reference: &DatabaseReference,
     timeout: Duration,
 ) -> Result<(TimelineSpec, bool), PostgresError> {
     require_administrator(client)?;
-    let spec = client.find_timeline(timeline).await?;
+    let spec = find_replaced_timeline(client, standby, reference).await?;
+    let timeline = spec.id;
     let number = timeline.get_postgres_timeline();
     if spec.is_postgres() && number >= MAX_POSTGRES_TIMELINE {
         return Err(PostgresError::TimelineNumber(number + 1));
@@ -72,6 +74,7 @@ pub async fn fail_over(
         },
         may_branch: false,
         may_seal: true,
+        is_named: false,
     };
     let failover = async {
         if is_in_recovery(&mut session).await?
@@ -87,6 +90,25 @@ pub async fn fail_over(
         Ok(spec) => Ok((spec, was_consumer)),
         Err(error) => Err(handle_failure(slots, timeline, error).await),
     }
+}
+
+/// A name has moved on once the failover is linked, so a repetition continues from the predecessor.
+async fn find_replaced_timeline(
+    client: &Client,
+    standby: &PrimarySettings,
+    reference: &DatabaseReference,
+) -> Result<TimelineSpec, PostgresError> {
+    let spec = reference.find_current_timeline(client).await?;
+    let link = client.get_catalog_client().get_catalog().get_link(spec.id);
+    if let (DatabaseReference::Name(_), Some(link)) = (reference, link)
+        && let mut server = Server::connect(standby).await?
+        && server.source == spec.id.into()
+        && !server.connection.is_in_recovery().await?
+        && !has_seal_promise(client, &spec).await
+    {
+        return Ok(client.find_timeline(link.predecessor).await?);
+    }
+    Ok(spec)
 }
 
 /// Drops the slot of this failover if `error` proves it unused, and otherwise names it in the result.
@@ -179,6 +201,10 @@ async fn check_standby(
         "extract(epoch FROM current_setting('recovery_min_apply_delay')::interval) <= {}",
         timeout.as_secs()
     );
+    let source_condition = format!(
+        "count(*) > 0 FROM pg_settings WHERE name = 'restore_command' AND setting <> '' \
+         OR name = 'primary_conninfo' AND setting LIKE '%{USER_SUFFIX}%'"
+    );
     for (condition, requirement) in [
         (
             "has_function_privilege('pg_promote(boolean, integer)', 'EXECUTE')",
@@ -186,8 +212,8 @@ async fn check_standby(
         ),
         ("NOT pg_is_wal_replay_paused()", "replay must not be paused"),
         (
-            "current_setting('restore_command') <> ''",
-            "restore_command must run `walbroker postgres restore-wal`",
+            &source_condition,
+            "restore_command must run `walbroker postgres restore-wal`, or primary_conninfo must name a gateway and the role must have pg_read_all_settings",
         ),
         (
             &delay_condition,

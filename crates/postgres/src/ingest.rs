@@ -34,6 +34,9 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// that shuts down waits for every connected standby to confirm all WAL.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A gateway takes over all databases of another at once, so it cannot compare a segment of each.
+const SHARED_COMPARISON_UNIT_BYTES: u64 = 16 << 10;
+
 /// How long an opening looks for a later timeline. Commits wait meanwhile.
 const SUCCESSOR_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -73,6 +76,7 @@ pub async fn ingest_shared_wal(
         tokio::time::sleep(FINAL_ERROR_DELAY).await;
     }
     let mut ingester = Ingester::new(client, primary, timeline, &reporter);
+    ingester.comparison_unit_bytes = Some(SHARED_COMPARISON_UNIT_BYTES);
     loop {
         // The primary would log an error for each attempt to take a slot that is in use.
         let state = ingester.handle.query_status().await.state;
@@ -100,6 +104,7 @@ struct Ingester {
     /// Whether the last opening has recorded a clean shutdown.
     is_stopped: bool,
     digests: WalDigests,
+    comparison_unit_bytes: Option<u64>,
     /// A repeated error is logged once.
     last_error: String,
 }
@@ -119,6 +124,7 @@ impl Ingester {
             writer: None,
             is_stopped: false,
             digests: WalDigests::default(),
+            comparison_unit_bytes: None,
             last_error: String::new(),
         }
     }
@@ -135,8 +141,9 @@ impl Ingester {
         } else {
             IngestionCondition::Failed(text)
         };
-        self.handle
-            .set_condition((!is_expected).then_some(condition));
+        // Only a report ends that of a stream early, so a restarted primary need not wait for its expiry.
+        let is_reported = !is_expected || matches!(error, PostgresError::PrimaryStopped);
+        self.handle.set_condition(is_reported.then_some(condition));
     }
 
     /// Opens the timeline before it has the slot, so that the process which holds the slot exits.
@@ -255,6 +262,7 @@ impl Ingester {
         let timeline = self.timeline;
         let mut server = Server::from_connection(connection).await?;
         server.source.check_timeline(timeline)?;
+        server.comparison_unit_bytes = self.comparison_unit_bytes;
         if self.writer.is_none() {
             check_requirements(&mut server.connection, &self.primary).await?;
         } else {

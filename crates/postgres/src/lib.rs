@@ -1,14 +1,16 @@
 //! Stores the write-ahead log of PostgreSQL in a timeline, at the same LSNs.
 //!
-//! [`create_timeline`] prepares a primary, [`ingest_wal`] acts as its synchronous standby,
-//! [`read_wal_file`] serves its `restore_command`, [`fail_over`] promotes a real standby, and
-//! [`report_restart_point`] publishes what that standby has checkpointed.
+//! [`initialize_database`] prepares a primary, [`ingest_shared_wal`] acts as its synchronous standby,
+//! [`WalSender`] streams to real standbys, [`read_wal_file`] serves a `restore_command`, and
+//! [`fail_over`] promotes a standby.
 
 mod ancestor_segments;
 mod ancestry;
 mod archiving;
+mod backups;
 mod certificates;
 mod connection;
+mod databases;
 mod digests;
 mod error;
 mod failover;
@@ -18,6 +20,8 @@ mod ingest;
 mod initial_history;
 mod lineage;
 mod link_owner;
+mod listing;
+mod named_setup;
 mod names;
 mod prefetch;
 mod promotion;
@@ -27,6 +31,7 @@ mod replication;
 mod reports;
 mod requirements;
 mod restore;
+mod sender;
 mod server;
 mod server_settings;
 mod setup;
@@ -35,15 +40,20 @@ mod socket;
 mod standby;
 mod unconfirmed_denial;
 
+pub use backups::{record_backup, release_backup};
+pub use databases::{DEFAULT_POOL, DatabaseReference, detach_database};
 pub use error::PostgresError;
 pub use failover::fail_over;
 pub use ingest::{ingest_shared_wal, ingest_wal};
+pub use listing::{DatabaseStatus, list_databases};
+pub use named_setup::initialize_database;
 pub use names::{WalFileName, WalSource, format_lsn};
 pub use prefetch::PrefetchDirectory;
 pub use records::{ends_in_switch_padding, has_complete_record};
-pub use reports::{IngestionHandle, IngestionReporter};
+pub use reports::IngestionReporter;
 pub use restore::{WalFile, read_wal_file};
+pub use sender::WalSender;
 pub use server_settings::require_no_streaming;
 pub use setup::{TimelineSettings, create_timeline};
-pub use socket::PrimarySettings;
+pub use socket::{APPLICATION_NAME, PrimarySettings};
 pub use standby::report_restart_point;

@@ -16,6 +16,7 @@ use walbroker_core::{Lsn, TenantId, TimelineId};
 
 use crate::PostgresError;
 use crate::ancestry::Ancestry;
+use crate::databases::plan_database_move;
 use crate::failover::check_catalog_writes;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
 use crate::link_owner::{LinkOwner, plan_tombstone};
@@ -79,7 +80,11 @@ pub(crate) async fn find_predecessor(
 
 /// Returns the LSN at which the server left the lineage, if its history passes through `spec`. That
 /// LSN can precede a linked timeline, which was then only the target of the server's recovery.
-fn find_switch_lsn(server: &Server, catalog: &Catalog, spec: &TimelineSpec) -> Option<Lsn> {
+pub(crate) fn find_switch_lsn(
+    server: &Server,
+    catalog: &Catalog,
+    spec: &TimelineSpec,
+) -> Option<Lsn> {
     if !spec.is_postgres() || spec.id.high != server.source.system_id {
         return None;
     }
@@ -143,6 +148,8 @@ pub(crate) struct Successor<'a> {
     pub(crate) may_branch: bool,
     /// Whether an unsealed predecessor is sealed, instead of being an error.
     pub(crate) may_seal: bool,
+    /// Whether the command names the database, which tells its server from a copy.
+    pub(crate) is_named: bool,
 }
 
 impl Successor<'_> {
@@ -188,7 +195,7 @@ impl Successor<'_> {
             .map(|&(number, _)| timeline.with_postgres_timeline(number))
             .flat_map(|ancestor| [SlotName::Ingest(ancestor), SlotName::Replacement(ancestor)]);
         self.slots.drop_slots(&Vec::from_iter(old_slots)).await?;
-        if !self.may_seal && !was_unknown {
+        if !self.may_seal && !self.is_named && !was_unknown {
             return Err(PostgresError::AlreadyInitialized(timeline));
         }
         Ok(spec)
@@ -309,7 +316,7 @@ impl Successor<'_> {
     }
 
     /// Accepts the timeline of an earlier attempt, unless another server with this number wrote it.
-    async fn adopt_timeline(
+    pub(crate) async fn adopt_timeline(
         &self,
         server: &mut Server,
         spec: &TimelineSpec,
@@ -346,12 +353,15 @@ impl Successor<'_> {
                 .await
         };
         match verification.await {
-            Err(PostgresError::Diverged(_)) => return Err(PostgresError::NumberInUse(spec.id)),
+            Err(PostgresError::Diverged(_)) if !self.is_named => {
+                return Err(PostgresError::NumberInUse(spec.id));
+            }
             result => result?,
         }
-        if !has_slot {
+        // Ingestion itself replaces an invalidated slot.
+        if !has_slot && (!self.is_named || state == SlotState::Missing) {
             // A slot on what may be a copy would retain its WAL forever.
-            if !self.may_seal {
+            if !self.may_seal && !self.is_named {
                 return Err(PostgresError::AlreadyInitialized(spec.id));
             }
             self.create_slot(server, spec.id, spec.segment_size.round_down(end_lsn))
@@ -425,6 +435,11 @@ impl Successor<'_> {
             let specs = catalog.place_timelines(&[build_request(timeline)])?;
             changes.extend([Change::CreateTimeline(specs[0]), final_change]);
         }
+        changes.extend(plan_database_move(
+            catalog,
+            predecessor,
+            self.slots.settings,
+        ));
         for marker in owner.get_markers() {
             changes.extend(plan_tombstone(catalog, build_request(marker))?);
         }

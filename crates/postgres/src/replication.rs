@@ -200,6 +200,12 @@ fn parse_wal_message(
     }
 }
 
+/// Returns the clock of the protocol's messages, in microseconds.
+pub(crate) fn get_postgres_time() -> u64 {
+    let time = (UNIX_EPOCH + POSTGRES_EPOCH).elapsed().unwrap_or_default();
+    time.as_micros() as u64
+}
+
 impl MessageWriter {
     /// Reports `commit_lsn` as written, flushed and applied, so that every level of
     /// `synchronous_commit` waits for a quorum. Each later read of the timeline returns that WAL.
@@ -208,13 +214,12 @@ impl MessageWriter {
         commit_lsn: Lsn,
         needs_reply: bool,
     ) -> io::Result<()> {
-        let time = (UNIX_EPOCH + POSTGRES_EPOCH).elapsed().unwrap_or_default();
         let mut body = vec![b'r'];
         for value in [
             commit_lsn.0,
             commit_lsn.0,
             commit_lsn.0,
-            time.as_micros() as u64,
+            get_postgres_time(),
         ] {
             body.put_u64(value);
         }

@@ -24,7 +24,7 @@ use walbroker_core::{FormatLevel, NodeId, TimelineId};
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 const QUERIES_PER_REPORT: u128 = INGESTION_REPORT_INTERVAL.as_millis() / QUERY_INTERVAL.as_millis();
 
-/// Creates the [`IngestionHandle`]s of one process. Its task ends with the last clone.
+/// Sends the reports and queries of one process. Its task ends with the last clone.
 #[derive(Clone)]
 pub struct IngestionReporter {
     registrations: mpsc::UnboundedSender<(TimelineId, Weak<Mutex<Slot>>)>,
@@ -44,7 +44,7 @@ struct Query {
 }
 
 /// The reports and queries about one timeline, which end when it is dropped.
-pub struct IngestionHandle {
+pub(crate) struct IngestionHandle {
     slot: Arc<Mutex<Slot>>,
     _reporter: IngestionReporter,
 }
@@ -70,7 +70,7 @@ impl IngestionReporter {
     }
 
     /// Replaces any other handle of `timeline`, which the client's catalog must follow.
-    pub fn add_timeline(&self, timeline: TimelineId) -> IngestionHandle {
+    pub(crate) fn add_timeline(&self, timeline: TimelineId) -> IngestionHandle {
         let slot = Arc::default();
         _ = self.registrations.send((timeline, Arc::downgrade(&slot)));
         let _reporter = self.clone();
@@ -89,7 +89,7 @@ impl IngestionHandle {
     }
 
     /// Waits for the next interval, and then for the answers of a quorum. It has no timeout.
-    pub async fn query_status(&mut self) -> IngestionStatus {
+    pub(crate) async fn query_status(&mut self) -> IngestionStatus {
         let (reply, receiver) = oneshot::channel();
         let answers = BTreeMap::new();
         self.slot.lock().query = Some(Query { answers, reply });

@@ -463,7 +463,10 @@ async fn read_committed(
 
 /// Fails if `directory` is the data directory of another database system than that of `timeline`.
 /// PostgreSQL would take that timeline's files for the end of its own log.
-fn check_data_directory(directory: &Path, timeline: TimelineId) -> Result<(), PostgresError> {
+pub(crate) fn check_data_directory(
+    directory: &Path,
+    timeline: TimelineId,
+) -> Result<(), PostgresError> {
     let path = directory.join("global/pg_control");
     let Some(content) = read_optional_file(&path)? else {
         return Ok(());

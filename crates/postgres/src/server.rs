@@ -28,6 +28,8 @@ pub(crate) struct Server {
     pub(crate) flush_lsn: Lsn,
     pub(crate) history: History,
     pub(crate) segment_size: SegmentSize,
+    /// A comparison starts one to two such units early, instead of with its whole segment.
+    pub(crate) comparison_unit_bytes: Option<u64>,
 }
 
 impl Server {
@@ -43,6 +45,7 @@ impl Server {
             connection,
             source,
             flush_lsn,
+            comparison_unit_bytes: None,
         })
     }
 
@@ -166,6 +169,11 @@ impl Server {
         }
         let start_lsn = client.find_timeline(timeline).await?.start_lsn;
         let mut lsn = self.segment_size.round_down(range.start).max(start_lsn);
+        if let Some(unit_bytes) = self.comparison_unit_bytes {
+            lsn = lsn.max(Lsn(
+                (range.start.0 / unit_bytes).saturating_sub(1) * unit_bytes
+            ));
+        }
         loop {
             let stream_lsn = lsn;
             self.start_stream(lsn, slot_use).await?;
@@ -234,7 +242,7 @@ impl Server {
         while *lsn < end_lsn {
             // LSN 0 confirms nothing, and only postpones `wal_sender_timeout`.
             self.connection.writer.send_status(Lsn(0), false).await?;
-            let range = *lsn..end_lsn.min(*lsn + CHUNK_BYTES);
+            let range = *lsn..end_lsn.min(Lsn((lsn.0 + 1).next_multiple_of(CHUNK_BYTES)));
             let byte_count = (range.end - range.start) as usize;
             actual.clear();
             while actual.len() < byte_count {

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use crate::PostgresError;
 use crate::restore::write_temporary_file;
+use crate::sender::USER_SUFFIX;
 
 /// Starts the path of each cached result. A restart removes such files.
 const CACHE_PREFIX: &str = "base/pgsql_tmp/pgsql_tmp_walbroker_";
@@ -18,7 +19,7 @@ pub(crate) fn has_command_line(data_directory: &Path) -> bool {
     data_directory.join("postmaster.opts").exists()
 }
 
-/// Fails if the server in `data_directory` is a standby that may stream, and so replay WAL that no
+/// Fails if the server in `data_directory` is a standby that may stream from another server, and so replay WAL that no
 /// quorum has. The first call after the server's start decides, unless a reload can change the setting,
 /// which the module prevents, and the standby `is_at_end` of the log, where it would begin to stream.
 pub fn require_no_streaming(data_directory: &Path, is_at_end: bool) -> Result<(), PostgresError> {
@@ -35,6 +36,10 @@ pub fn require_no_streaming(data_directory: &Path, is_at_end: bool) -> Result<()
     }
     let name = "primary_conninfo";
     let value = read_setting(data_directory, name).ok_or(PostgresError::UnreadableSetting(name))?;
+    // A reload can replace a gateway with the primary, so that result is not cached.
+    if value.contains(USER_SUFFIX) {
+        return Ok(());
+    }
     if !value.is_empty() {
         return Err(PostgresError::StreamingStandby);
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use walbroker_catalog::{
-    CatalogError, ConsumerSpec, MAX_POSTGRES_TIMELINE, TimelineRequest, TimelineSpec,
+    Catalog, CatalogError, Change, ConsumerSpec, DatabaseSpec, MAX_POSTGRES_TIMELINE,
+    TimelineRequest, TimelineSpec,
 };
 use walbroker_client::{Client, ClientError};
 use walbroker_core::{NodeId, TenantId, TimelineId};
@@ -50,17 +51,30 @@ pub async fn create_timeline(
     settings: &TimelineSettings,
 ) -> Result<TimelineSpec, PostgresError> {
     require_administrator(client)?;
+    prepare_timeline(client, primary, settings, None).await
+}
+
+pub(crate) async fn connect_to_primary(primary: &PrimarySettings) -> Result<Server, PostgresError> {
     // The end of recovery changes the server's timeline, so it must precede the identification.
     let mut connection = Connection::open_replication(primary).await?;
     if connection.is_in_recovery().await? {
         return Err(PostgresError::InRecovery);
     }
-    let mut server = Server::from_connection(connection).await?;
-    if server.source.postgres_timeline > MAX_POSTGRES_TIMELINE {
-        return Err(PostgresError::TimelineNumber(
-            server.source.postgres_timeline,
-        ));
+    let server = Server::from_connection(connection).await?;
+    match server.source.postgres_timeline {
+        ..=MAX_POSTGRES_TIMELINE => Ok(server),
+        number => Err(PostgresError::TimelineNumber(number)),
     }
+}
+
+/// Like [`create_timeline`]. A new lineage gets `name` in the same commit, so a repetition finds it.
+pub(crate) async fn prepare_timeline(
+    client: &Client,
+    primary: &PrimarySettings,
+    settings: &TimelineSettings,
+    name: Option<&str>,
+) -> Result<TimelineSpec, PostgresError> {
+    let mut server = connect_to_primary(primary).await?;
     let predecessor = match settings.predecessor {
         Some(timeline) => Some(timeline),
         None if settings.independent => None,
@@ -70,6 +84,18 @@ pub async fn create_timeline(
         .consumer
         .map_or(ConsumerSpec::NONE, ConsumerSpec::External);
     if let Some(predecessor) = predecessor {
+        let catalog = client.get_catalog_client().get_catalog();
+        if let Some(other) = catalog
+            .find_database(predecessor)
+            .filter(|_| name.is_some())
+        {
+            let (name, timeline, tenant) = (other.name.clone(), other.timeline, settings.tenant);
+            return Err(PostgresError::OtherDatabase {
+                name,
+                timeline,
+                tenant,
+            });
+        }
         let successor = Successor {
             client,
             slots: SlotManager::new(primary),
@@ -78,11 +104,12 @@ pub async fn create_timeline(
             consumer,
             may_branch: settings.branch,
             may_seal: false,
+            is_named: name.is_some(),
         };
         return successor.link_server(server).await;
     }
     if !settings.independent {
-        require_no_timeline(client, &mut server, settings.tenant).await?;
+        require_no_timeline(client, &mut server, settings.tenant, name).await?;
     }
     let needs_standby_name = needs_standby_name(&mut server.connection, primary).await?;
     let timeline = server.source.generate_timeline_id();
@@ -97,16 +124,19 @@ pub async fn create_timeline(
         consumer: Some(consumer),
         ..TimelineRequest::new(timeline)
     };
-    let build_pending_error = |cause| PostgresError::CreationPending {
-        timeline,
-        cause: Box::new(cause),
+    // With a name, a repetition completes the work.
+    let build_pending_error = |cause| match name {
+        Some(_) => cause,
+        None => PostgresError::CreationPending {
+            timeline,
+            cause: Box::new(cause),
+        },
     };
-    let spec = match client
-        .get_catalog_client()
-        .create_timelines(&[request])
-        .await
-    {
-        Ok(specs) => specs[0],
+    let spec = match commit_timeline(client, request, name).await {
+        Ok(spec) => spec,
+        Err(StoreError::Catalog(CatalogError::DatabaseExists { timeline, .. })) => {
+            return Err(PostgresError::AlreadyInitialized(timeline));
+        }
         Err(error @ (StoreError::Catalog(_) | StoreError::CatalogRefusal(_))) => {
             return Err(ClientError::from(error).into());
         }
@@ -136,13 +166,41 @@ pub async fn create_timeline(
     Ok(spec)
 }
 
+async fn commit_timeline(
+    client: &Client,
+    request: TimelineRequest,
+    name: Option<&str>,
+) -> Result<TimelineSpec, StoreError> {
+    let (catalog_client, timeline) = (client.get_catalog_client(), request.id);
+    let Some(name) = name else {
+        return Ok(catalog_client.create_timelines(&[request]).await?[0]);
+    };
+    let plan_changes = |catalog: &Catalog| {
+        let (name, server) = (name.to_owned(), None);
+        Ok(vec![
+            Change::CreateTimeline(catalog.place_timelines(&[request])?[0]),
+            Change::PutDatabase(DatabaseSpec {
+                name,
+                timeline,
+                server,
+            }),
+        ])
+    };
+    catalog_client.commit_changes(plan_changes).await?;
+    Ok(catalog_client
+        .look_up_timelines(&[timeline])
+        .await?
+        .require_timeline(timeline)?)
+}
+
 /// Fails if the server may be the primary of an existing timeline, whose base backups would miss the
 /// commits of a new one: it has that timeline's slot, or `tenant` owns the timeline. Nothing tells a
-/// primary that has lost its slot from a copy of its data directory.
+/// primary that has lost its slot from a copy of its data directory, except that both have names.
 async fn require_no_timeline(
     client: &Client,
     server: &mut Server,
     tenant: TenantId,
+    name: Option<&str>,
 ) -> Result<(), PostgresError> {
     let catalog = client
         .get_catalog_client()
@@ -176,7 +234,13 @@ async fn require_no_timeline(
             return Err(PostgresError::FencedPrimary(timeline));
         }
         let has_slot = has_slot(SlotName::Ingest(timeline)).await?;
-        if has_slot || newest.tenant == tenant {
+        let other_name = catalog
+            .find_database(timeline)
+            .map(|database| &*database.name);
+        let is_other_database = name
+            .zip(other_name)
+            .is_some_and(|(own, other)| own != other);
+        if has_slot || newest.tenant == tenant && !is_other_database {
             let is_sealed = newest.id != timeline || read_seal_promise(client, &newest).await?;
             candidates.push((has_slot, !is_sealed, timeline));
         }

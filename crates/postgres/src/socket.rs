@@ -16,9 +16,12 @@ use tokio_rustls::TlsConnector;
 use crate::PostgresError;
 use crate::certificates::CertificateVerifier;
 
-pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+/// The name of the only synchronous standby of a server with the module.
+pub const APPLICATION_NAME: &str = "walbroker";
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
 
 /// How to reach a primary. No field holds the password, so that `ps` and logs cannot show it.
 #[derive(Clone, Debug, clap::Args)]
@@ -42,7 +45,7 @@ pub struct PrimarySettings {
     #[arg(long)]
     pub pg_allow_plaintext: bool,
     /// The name that synchronous_standby_names refers to
-    #[arg(long, value_name = "NAME", default_value = "walbroker")]
+    #[arg(long, value_name = "NAME", default_value = APPLICATION_NAME)]
     pub pg_application_name: String,
     /// Accepts a server that cannot load the walbroker module. It then reports a cancelled commit as a
     /// success, and its settings can bypass walbroker, so a failover can lose such commits
@@ -83,7 +86,7 @@ impl PrimarySettings {
     }
 }
 
-fn read_text(path: &Path) -> Result<String, PostgresError> {
+pub(crate) fn read_text(path: &Path) -> Result<String, PostgresError> {
     let text = std::fs::read_to_string(path).map(walbroker_proto::remove_byte_order_marks);
     text.map_err(|cause| PostgresError::ReadFile {
         path: path.to_owned(),

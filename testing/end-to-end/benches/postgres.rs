@@ -7,12 +7,13 @@ mod log_cluster;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Command;
 
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
+use walbroker_core::NodeId;
 use walbroker_harness::postgres::{LocalPostgres, PASSWORD, read_output};
-use walbroker_local_cluster::{ChildProcess, LocalCluster, PortAllocator, Signal};
+use walbroker_harness::postgres_host::PostgresHost;
+use walbroker_local_cluster::{ChildProcess, LocalCluster, NodeName, PortAllocator, Signal};
 
 use crate::log_cluster::start_log_cluster;
 
@@ -26,13 +27,15 @@ enum Standby {
     Walbroker,
     /// The same with mutual TLS inside the cluster.
     WalbrokerTls,
+    /// Likewise, with a gateway instead of `postgres ingest`.
+    GatewayTls,
 }
 
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, value_delimiter = ',', default_value = "1,8,32")]
     clients: Vec<u32>,
-    #[arg(long, value_delimiter = ',', default_value = "receivewal,walbroker")]
+    #[arg(long, value_delimiter = ',', default_value = "receivewal,gateway-tls")]
     standbys: Vec<Standby>,
     /// Runs of each standby, which alternate
     #[arg(long, default_value_t = 3)]
@@ -104,7 +107,7 @@ async fn measure_tps(
     let names = match standby {
         Standby::None => "",
         Standby::Receivewal => "ANY 2 (*)",
-        Standby::Walbroker | Standby::WalbrokerTls => "walbroker",
+        _ => "walbroker",
     };
     let sql = format!("ALTER SYSTEM SET synchronous_standby_names = '{names}'");
     primary.run_query(&sql).await?;
@@ -120,10 +123,29 @@ async fn measure_tps(
                 start_log_cluster(directory.path(), use_tls, &arguments.log_node_argument).await?;
             (vec![start_ingest(primary, &cluster).await?], Some(cluster))
         }
+        Standby::GatewayTls => {
+            let mut cluster =
+                start_log_cluster(directory.path(), true, &arguments.log_node_argument).await?;
+            let gateway = NodeName::Gateway(NodeId(1));
+            cluster
+                .add_node(gateway, "rack-1")?
+                .environment
+                .push(("PGPASSWORD".into(), PASSWORD.into()));
+            cluster.start_node(gateway).await?;
+            read_output(&mut PostgresHost::build_server_command(
+                &cluster,
+                primary,
+                &["init", "--name=bench"],
+            ))
+            .await?;
+            (Vec::new(), Some(cluster))
+        }
     };
     let condition = format!(
         "count(flush_lsn) = {} FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')",
-        processes.len()
+        processes
+            .len()
+            .max(usize::from(standby == Standby::GatewayTls))
     );
     primary.wait_for_condition(&condition).await?;
 
@@ -160,20 +182,9 @@ async fn start_ingest(
     primary: &LocalPostgres,
     cluster: &LocalCluster,
 ) -> anyhow::Result<ChildProcess> {
-    let build_command = |arguments: [&str; 2]| {
-        let mut command = Command::new(&cluster.get_settings().binary);
-        command
-            .arg("postgres")
-            .args(arguments)
-            // One server alternates between the standbys, which the module forbids.
-            .arg("--pg-allow-missing-module")
-            .arg(format!("--pg-port={}", primary.port));
-        command
-            .arg("--profile")
-            .arg(cluster.get_profile_path())
-            .env("PGPASSWORD", PASSWORD);
-        command
-    };
+    // One server alternates between the standbys, so it has no module.
+    let build_command =
+        |arguments: [&str; 2]| PostgresHost::build_server_command(cluster, primary, &arguments);
     let timeline = read_output(&mut build_command(["init", "--consumer=5000"])).await?;
     let log_path = cluster.get_settings().directory.join("ingest.log");
     Ok(ChildProcess::spawn(

@@ -9,6 +9,7 @@ pub mod log_bench;
 pub mod page_bench;
 pub mod polling;
 pub mod postgres;
+pub mod postgres_host;
 pub mod report;
 pub mod runner;
 pub mod scenario;

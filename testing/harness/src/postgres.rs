@@ -56,12 +56,22 @@ impl LocalPostgres {
         port: u16,
         segment_mebibytes: u32,
     ) -> anyhow::Result<Self> {
+        Self::create_with("pg_config".as_ref(), directory, port, segment_mebibytes).await
+    }
+
+    /// Like [`Self::create`], with the installation of `pg_config`.
+    pub async fn create_with(
+        pg_config: &Path,
+        directory: &Path,
+        port: u16,
+        segment_mebibytes: u32,
+    ) -> anyhow::Result<Self> {
         let primary = Self {
             directory: directory.to_owned(),
             data_directory: directory.join("primary"),
             port,
             has_module: false,
-            binary_directory: read_output(Command::new("pg_config").arg("--bindir"))
+            binary_directory: read_output(Command::new(pg_config).arg("--bindir"))
                 .await?
                 .into(),
             owner: rustix::process::geteuid()
@@ -101,7 +111,23 @@ impl LocalPostgres {
             "--no-sync",
         ]))
         .await?;
-        Ok(Self {
+        Ok(self.build_sibling(name, port))
+    }
+
+    /// Copies the data directory of this stopped server to `name`.
+    pub async fn create_copy(&self, name: &str, port: u16) -> anyhow::Result<Self> {
+        let copy = self.build_sibling(name, port);
+        read_output(
+            Command::new("cp")
+                .arg("-a")
+                .args([&self.data_directory, &copy.data_directory]),
+        )
+        .await?;
+        Ok(copy)
+    }
+
+    fn build_sibling(&self, name: &str, port: u16) -> Self {
+        Self {
             directory: self.directory.clone(),
             data_directory: self.directory.join(name),
             port,
@@ -109,7 +135,7 @@ impl LocalPostgres {
             binary_directory: self.binary_directory.clone(),
             owner: self.owner,
             process: None,
-        })
+        }
     }
 
     /// Makes the next start load the walbroker module, and returns the path of that library. Cargo

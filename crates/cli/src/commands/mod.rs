@@ -15,6 +15,7 @@ mod fleet;
 mod load;
 mod page;
 mod postgres;
+mod postgres_databases;
 mod retention;
 #[cfg(feature = "harness")]
 mod scenario;

@@ -12,8 +12,8 @@ use walbroker_catalog::ConsumerSpec;
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::TimelineId;
 use walbroker_postgres::{
-    PostgresError, PrefetchDirectory, PrimarySettings, TimelineSettings, WalFile, format_lsn,
-    read_wal_file, require_no_streaming,
+    DEFAULT_POOL, DatabaseReference, PostgresError, PrefetchDirectory, PrimarySettings,
+    TimelineSettings, WalFile, format_lsn, read_wal_file, require_no_streaming,
 };
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
@@ -35,9 +35,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) enum Command {
     /// Create a timeline and a replication slot for a primary, and print the timeline's id
     ///
-    /// The timeline of a promoted server is linked to its predecessor, which must be fenced.
+    /// With --name, the gateways ingest its WAL, and the command can be repeated. The timeline of a promoted
+    /// server is linked to its predecessor, which must be fenced.
     Init(InitArguments),
-    /// Act as the primary's synchronous standby, and write its WAL into the timeline
+    /// Write one primary's WAL into its timeline, instead of a gateway
     Ingest(IngestArguments),
     /// Fetch one WAL file, as restore_command
     ///
@@ -51,10 +52,21 @@ pub(crate) enum Command {
     Fence(FenceArguments),
     /// Seal a timeline, promote a standby once it has replayed all of it, and print the new timeline's id
     Failover(FailoverArguments),
+    #[command(flatten)]
+    Databases(super::postgres_databases::Command),
 }
 
 #[derive(clap::Args)]
 pub(crate) struct InitArguments {
+    /// The database's name, which stays the same through failovers
+    #[arg(long)]
+    name: Option<String>,
+    /// The gateways with this pg_pool ingest the database
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_POOL, requires = "name")]
+    pool: String,
+    /// No gateway ingests the database, because you run `postgres ingest`
+    #[arg(long, requires = "name", conflicts_with = "pool")]
+    no_gateway: bool,
     #[command(flatten)]
     timeline: TimelineSettings,
     #[command(flatten)]
@@ -67,8 +79,8 @@ pub(crate) struct InitArguments {
 
 #[derive(clap::Args)]
 pub(crate) struct IngestArguments {
-    /// The id that `postgres init` printed
-    timeline: TimelineId,
+    /// The database's name, or the id that `postgres init` printed
+    database: DatabaseReference,
     #[command(flatten)]
     primary: PrimarySettings,
     #[command(flatten)]
@@ -80,8 +92,8 @@ pub(crate) struct IngestArguments {
 
 #[derive(clap::Args)]
 pub(crate) struct RestoreArguments {
-    /// The id that `postgres init` printed
-    timeline: TimelineId,
+    /// The database's name, or the id that `postgres init` printed
+    database: DatabaseReference,
     /// Name of the WAL file: %f
     file_name: String,
     /// Path to write it to: %p
@@ -99,8 +111,8 @@ pub(crate) struct RestoreArguments {
 
 #[derive(clap::Args)]
 pub(crate) struct ReportArguments {
-    /// The id that `postgres init` printed
-    timeline: TimelineId,
+    /// The database's name, or the id that `postgres init` printed
+    database: DatabaseReference,
     /// Name of the WAL file with the last restart point: %r
     restart_file: String,
     #[command(flatten)]
@@ -111,8 +123,8 @@ pub(crate) struct ReportArguments {
 
 #[derive(clap::Args)]
 pub(crate) struct FenceArguments {
-    /// The id that `postgres init` printed
-    timeline: TimelineId,
+    /// The database's name, or the id that `postgres init` printed
+    database: DatabaseReference,
     #[command(flatten)]
     client: ClientSettings,
     #[command(flatten)]
@@ -121,8 +133,8 @@ pub(crate) struct FenceArguments {
 
 #[derive(clap::Args)]
 pub(crate) struct FailoverArguments {
-    /// The timeline of the primary to replace
-    timeline: TimelineId,
+    /// The database's name, or the timeline of the primary to replace
+    database: DatabaseReference,
     #[command(flatten)]
     standby: PrimarySettings,
     /// Database in which the role calls pg_promote
@@ -180,24 +192,36 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::ReportDurable(arguments) => run_client(report_durable(arguments)),
         Command::Fence(arguments) => run_client(fence_timeline(arguments)),
         Command::Failover(arguments) => run_client(fail_over(arguments)),
+        Command::Databases(command) => run_client(super::postgres_databases::run_command(command)),
     }
 }
 
 async fn create_timeline(arguments: InitArguments) -> anyhow::Result<()> {
     let InitArguments {
+        name,
+        pool,
+        no_gateway,
         timeline,
         primary,
         client,
         output,
     } = arguments;
-    let client = Client::connect(&client).await?;
-    let spec = walbroker_postgres::create_timeline(&client, &primary, &timeline).await?;
+    let client = Client::connect_without_listing(&client).await?;
+    client.get_transport().require_administrator()?;
+    let spec = match &name {
+        Some(name) => {
+            let pool = (!no_gateway).then_some(&*pool);
+            walbroker_postgres::initialize_database(&client, &primary, &timeline, name, pool)
+                .await?
+        }
+        None => walbroker_postgres::create_timeline(&client, &primary, &timeline).await?,
+    };
     output.print_value(&spec, |spec| spec.id.to_string())
 }
 
 async fn fail_over(arguments: FailoverArguments) -> anyhow::Result<()> {
     let FailoverArguments {
-        timeline,
+        database,
         standby,
         pg_database,
         client: settings,
@@ -205,10 +229,12 @@ async fn fail_over(arguments: FailoverArguments) -> anyhow::Result<()> {
     } = arguments;
     let client = Client::connect(&settings).await?;
     let result =
-        walbroker_postgres::fail_over(&client, &standby, &pg_database, timeline, settings.timeout)
+        walbroker_postgres::fail_over(&client, &standby, &pg_database, &database, settings.timeout)
             .await;
+    let catalog = client.get_catalog_client().get_catalog();
     client.close().await;
     let (spec, was_consumer) = result?;
+    let predecessor = catalog.get_link(spec.id).map(|link| link.predecessor);
     match spec.consumer {
         _ if !was_consumer => {}
         ConsumerSpec::NONE => {
@@ -216,7 +242,8 @@ async fn fail_over(arguments: FailoverArguments) -> anyhow::Result<()> {
         }
         _ => eprintln!(
             "warning: the promoted server was the consumer. The log nodes retain all WAL until another standby runs \
-             `postgres report-durable`, or you run `walbroker timeline set-consumer {timeline} {} --no-consumer`",
+             `postgres report-durable`, or you run `walbroker timeline set-consumer {} {} --no-consumer`",
+            predecessor.unwrap_or(spec.id),
             spec.id
         ),
     }
@@ -224,16 +251,14 @@ async fn fail_over(arguments: FailoverArguments) -> anyhow::Result<()> {
 }
 
 async fn ingest_wal(arguments: IngestArguments) -> anyhow::Result<()> {
-    let client = retry_operation(Duration::MAX, || async {
-        Ok(Client::connect_to_timeline(&arguments.client, arguments.timeline).await?)
-    })
-    .await?;
+    let connect = || connect_to_current(&arguments.client, &arguments.database);
+    let (client, timeline) = retry_operation(Duration::MAX, connect).await?;
     // The main future runs only after all ready tasks. As a task, ingestion confirms a commit to the
     // primary before the writer's task announces it to three log nodes.
     let ingestion = tokio::spawn(walbroker_postgres::ingest_wal(
         client.clone(),
         arguments.primary,
-        arguments.timeline,
+        timeline,
     ));
     let result = listen_for_shutdown()?.run_until_cancelled(ingestion).await;
     client.close().await;
@@ -243,7 +268,7 @@ async fn ingest_wal(arguments: IngestArguments) -> anyhow::Result<()> {
 
 async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
     let RestoreArguments {
-        timeline,
+        database,
         file_name,
         output_path,
         allow_streaming,
@@ -264,6 +289,10 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
     }));
     // PostgreSQL runs the command in its data directory.
     let (data_directory, timeout) = (Path::new("."), settings.timeout);
+    let timeline = match retry_operation(timeout, || find_timeline(&settings, &database)).await {
+        Err(_) if prefetch => return Ok(()),
+        result => result?,
+    };
     let directory = PrefetchDirectory::find(data_directory, timeline);
     if prefetch {
         // A postmaster with process id 1 would take another exit code for a crash.
@@ -313,12 +342,12 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
 
 async fn report_durable(arguments: ReportArguments) -> anyhow::Result<()> {
     let ReportArguments {
-        timeline,
+        database,
         restart_file,
         brokers: BrokerAddresses { brokers },
         client: settings,
     } = arguments;
-    let client = connect_with_retries(&settings, timeline).await?;
+    let (client, timeline) = connect_with_retries(&settings, &database).await?;
     walbroker_postgres::report_restart_point(
         &client,
         &brokers,
@@ -331,16 +360,13 @@ async fn report_durable(arguments: ReportArguments) -> anyhow::Result<()> {
 }
 
 async fn fence_timeline(arguments: FenceArguments) -> anyhow::Result<()> {
-    let client = connect_with_retries(&arguments.client, arguments.timeline).await?;
+    let (client, timeline) = connect_with_retries(&arguments.client, &arguments.database).await?;
     anyhow::ensure!(
-        client
-            .find_timeline(arguments.timeline)
-            .await?
-            .is_postgres(),
+        client.find_timeline(timeline).await?.is_postgres(),
         "timeline {} was not created by `walbroker postgres init`, and a fence is permanent",
-        arguments.timeline
+        timeline
     );
-    let end_lsn = client.seal_timeline(arguments.timeline).await?;
+    let end_lsn = client.seal_timeline(timeline).await?;
     client.close().await;
     let summary = serde_json::json!({ "end_lsn": end_lsn });
     arguments
@@ -348,14 +374,39 @@ async fn fence_timeline(arguments: FenceArguments) -> anyhow::Result<()> {
         .print_value(&summary, |_| format_lsn(end_lsn))
 }
 
+/// Returns some timeline of the database's lineage. An id needs no connection.
+async fn find_timeline(
+    settings: &ClientSettings,
+    database: &DatabaseReference,
+) -> Result<TimelineId, PostgresError> {
+    if let DatabaseReference::Timeline(timeline) = database {
+        return Ok(*timeline);
+    }
+    let client = Client::connect_without_listing(settings).await?;
+    Ok(database.find_timeline(&client).await?)
+}
+
+/// Also returns the given timeline, or the newest of the named database.
+async fn connect_to_current(
+    settings: &ClientSettings,
+    database: &DatabaseReference,
+) -> Result<(Client, TimelineId), PostgresError> {
+    if let DatabaseReference::Timeline(timeline) = *database {
+        return Ok((
+            Client::connect_to_timeline(settings, timeline).await?,
+            timeline,
+        ));
+    }
+    let client = Client::connect_without_listing(settings).await?;
+    let timeline = database.find_current_timeline(&client).await?.id;
+    Ok((client, timeline))
+}
+
 async fn connect_with_retries(
     settings: &ClientSettings,
-    timeline: TimelineId,
-) -> Result<Client, PostgresError> {
-    retry_operation(settings.timeout, || async {
-        Ok(Client::connect_to_timeline(settings, timeline).await?)
-    })
-    .await
+    database: &DatabaseReference,
+) -> Result<(Client, TimelineId), PostgresError> {
+    retry_operation(settings.timeout, || connect_to_current(settings, database)).await
 }
 
 /// Extends `--timeout` to an outage of the object store, which would otherwise stop a standby.

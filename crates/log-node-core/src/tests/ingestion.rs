@@ -5,10 +5,10 @@ use std::time::Duration;
 use walbroker_core::protocol::{
     IngestionCondition, IngestionReport, IngestionState, ReplyBody, RequestBody, SessionRole,
 };
-use walbroker_core::{TenantId, TimelineId};
+use walbroker_core::{FormatLevel, TenantId, TimelineId, WriterKind};
 
 use super::fixture::*;
-use super::postgres_writers::create_postgres_timeline;
+use super::postgres_writers::{create_postgres_timeline, request_vote};
 use crate::SessionId;
 
 fn send_report(
@@ -105,4 +105,21 @@ fn only_the_streaming_session_ends_its_report_and_no_tenant_starts_one() {
         fetch_ingestion_state(&mut cluster, timeline),
         IngestionState::Absent
     );
+}
+
+#[test]
+fn timeline_that_an_earlier_release_has_written_last_is_not_absent() {
+    let mut cluster = Cluster::start();
+    let timeline = create_postgres_timeline(&mut cluster);
+    for (term, kind, expected) in [
+        (1, WriterKind::Generic, false),
+        (2, WriterKind::Postgres { has_module: true }, true),
+        (3, WriterKind::StoppedPostgres, false),
+    ] {
+        cluster.nodes[0].context.format_level = FormatLevel::POSITIONAL;
+        request_vote(&mut cluster, term, kind);
+        cluster.nodes[0].context.format_level = FormatLevel::TAGGED;
+        cluster.run_millis(6000);
+        assert_eq!(is_listed(&mut cluster, timeline), expected, "{kind:?}");
+    }
 }

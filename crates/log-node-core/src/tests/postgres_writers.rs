@@ -23,7 +23,7 @@ pub(super) fn create_postgres_timeline(cluster: &mut Cluster) -> TimelineId {
     spec.id
 }
 
-fn request_vote(cluster: &mut Cluster, term: u64, kind: WriterKind) -> ReplyBody {
+pub(super) fn request_vote(cluster: &mut Cluster, term: u64, kind: WriterKind) -> ReplyBody {
     let mut request = build_vote(term);
     if let RequestBody::Vote(vote) = &mut request {
         vote.writer = WriterId::with_kind(kind, u64::MAX - term);

@@ -1,5 +1,6 @@
 //! Finds where a WAL record ends, from its length and the page headers that interrupt it.
 
+mod boundaries;
 mod segments;
 
 use std::ops::Range;
@@ -9,6 +10,7 @@ use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
 use walbroker_core::{Lsn, SegmentSize};
 
+pub(crate) use self::boundaries::RecordScanner;
 pub(crate) use self::segments::{
     build_segment_header, find_divergence, has_broken_link, has_continuation_flag,
     has_page_address, has_valid_record,

@@ -35,10 +35,11 @@ pub const PROXY_DETECTION_DELAY: Duration =
     MAX_QUEUE_DURATION.saturating_add(PREFACE_MARGIN.saturating_mul(2));
 
 /// A connection during its handshake.
-pub(crate) type Handshake = CheckedStream<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
+pub type Handshake = CheckedStream<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
 
 impl Handshake {
-    pub(super) fn from_plaintext(stream: TcpStream) -> Self {
+    /// Wraps a connection that is neither encrypted nor checked.
+    pub fn from_plaintext(stream: TcpStream) -> Self {
         Self {
             stream: Either::Left(stream),
             check: None,
@@ -142,7 +143,19 @@ impl Transport {
             return Err(io::Error::other("unexpected preface"));
         }
         stream.write_all(&preface).await?;
-        let accepted = match &self.credentials {
+        let accepted = self.accept_stream(stream).await?;
+        let is_session = &preface == prefaces[0];
+        (is_session.then_some(accepted))
+            .ok_or_else(|| io::Error::other("the connection is a probe"))
+    }
+
+    /// Completes the TLS handshake of an accepted `stream`, if this transport has credentials, and
+    /// returns the connection with its authenticated peer.
+    pub async fn accept_stream(
+        &self,
+        stream: TcpStream,
+    ) -> io::Result<(Handshake, Result<Identity, tonic::Status>)> {
+        Ok(match &self.credentials {
             None => (
                 Handshake::from_plaintext(stream),
                 Ok(Identity::Unrestricted),
@@ -159,10 +172,7 @@ impl Transport {
                 );
                 (Handshake::from_tls(stream, check), identity)
             }
-        };
-        let is_session = &preface == prefaces[0];
-        (is_session.then_some(accepted))
-            .ok_or_else(|| io::Error::other("the connection is a probe"))
+        })
     }
 
     fn get_prefaces(&self) -> [&'static [u8; 8]; 2] {

@@ -45,8 +45,8 @@ pub use accept::accept_connection;
 pub use authority::{AuthorityError, CertificateAuthority};
 use credentials::Credentials;
 pub use credentials::remove_byte_order_marks;
-pub use handshake::{FramedAcceptor, PROXY_DETECTION_DELAY};
-pub(crate) use handshake::{Handshake, finish_handshake};
+pub(crate) use handshake::finish_handshake;
+pub use handshake::{FramedAcceptor, Handshake, PROXY_DETECTION_DELAY};
 pub use identity::{GATEWAY_DNS_NAME, Identity, ParseIdentityError};
 pub use memory_queue::MemoryQueue;
 #[cfg(feature = "server")]

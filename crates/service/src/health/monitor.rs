@@ -14,8 +14,8 @@ use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
 use walbroker_core::{NodeId, SegmentIndex, TenantId, TimelineId};
 use walbroker_health::{
-    Cause, Finding, MAX_ABSENT_INGESTION_COUNT, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL,
-    ReplicaDetail, ReportReceipt, Roster, TimelineFinding, diagnose_process,
+    Cause, Finding, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL, ReplicaDetail, ReportReceipt,
+    Roster, TimelineFinding, diagnose_process,
 };
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::node_health_server::{NodeHealth, NodeHealthServer};
@@ -233,14 +233,7 @@ impl HealthMonitor {
                 (facts.requested_timelines.iter()).filter_map(|it| unconsumed.get_key_value(it));
             let sample = unconsumed.iter().take(MAX_UNCONSUMED_COUNT);
             report.unconsumed_timelines.extend(sample.chain(requested));
-            let absences = &node.absent_ingestions;
-            let requested = facts.requested_timelines.iter();
-            let entries = requested.filter_map(|timeline| absences.get_key_value(timeline));
-            for (&timeline, absence) in
-                entries.chain(absences.iter().take(MAX_ABSENT_INGESTION_COUNT))
-            {
-                report.absent_ingestions.insert(timeline, absence.clone());
-            }
+            report.absent_ingestions = node.absent_ingestions.clone();
         } else {
             report.replicas = self.describe_timelines(&facts.requested_timelines);
         }

@@ -1,0 +1,65 @@
+//! Records base backups as holds, so that no expiry removes the WAL that they need.
+
+use std::path::Path;
+
+use walbroker_catalog::{CatalogError, Hold};
+use walbroker_client::{Client, ClientError};
+use walbroker_core::{Lsn, TimelineId};
+
+use crate::PostgresError;
+use crate::lineage::Lineage;
+use crate::names::{parse_lsn, parse_timeline_number};
+use crate::restore::check_data_directory;
+use crate::socket::read_text;
+
+/// Precedes a backup's label in the name of its hold.
+pub(crate) const BACKUP_HOLD_PREFIX: &str = "backup-";
+
+/// Keeps the WAL of the lineage of `timeline` from the first segment of the base backup in `directory`.
+pub async fn record_backup(
+    client: &Client,
+    timeline: TimelineId,
+    label: &str,
+    directory: &Path,
+) -> Result<Hold, PostgresError> {
+    check_data_directory(directory, timeline)?;
+    let path = directory.join("backup_label");
+    let start = parse_backup_start(&read_text(&path)?);
+    let (number, lsn) = start.ok_or(PostgresError::InvalidBackupLabel(path))?;
+    let spec = client
+        .find_timeline(timeline.with_postgres_timeline(number))
+        .await?;
+    let name = format!("{BACKUP_HOLD_PREFIX}{label}");
+    Ok(client
+        .create_hold(spec.id, &name, spec.segment_size.round_down(lsn))
+        .await?)
+}
+
+/// Ends the holds of the backup `label` on `timeline` and its ancestors. It fails if there is none.
+pub async fn release_backup(
+    client: &Client,
+    timeline: TimelineId,
+    label: &str,
+) -> Result<(), PostgresError> {
+    let (mut lineage, name) = (Lineage::default(), format!("{BACKUP_HOLD_PREFIX}{label}"));
+    lineage.load_relatives(client, timeline).await?;
+    let catalog = client.get_catalog_client().get_catalog();
+    let find_hold = |id| Some((id, catalog.require_hold(id, &name).ok()?));
+    let holds = Vec::from_iter(lineage.iter_specs().filter_map(|spec| find_hold(spec.id)));
+    if holds.is_empty() {
+        return Err(ClientError::from(CatalogError::UnknownHold { timeline, name }).into());
+    }
+    for (timeline, hold) in holds {
+        client.release_hold(timeline, &hold).await?;
+    }
+    Ok(())
+}
+
+/// Parses the line `START WAL LOCATION: LSN (file NAME)`, and returns its PostgreSQL timeline and LSN.
+fn parse_backup_start(content: &str) -> Option<(u32, Lsn)> {
+    let line = content
+        .lines()
+        .find_map(|line| line.strip_prefix("START WAL LOCATION: "))?;
+    let (lsn, file_name) = line.split_once(" (file ")?;
+    Some((parse_timeline_number(file_name).ok()?, parse_lsn(lsn)?))
+}

@@ -1,0 +1,71 @@
+# PostgreSQL in the gateway
+
+## Problem
+
+A host with 60 databases found that each needed a process, eight connections and ten times PostgreSQL's own idle processor time. A database had no name, and
+got a new id at each wake-up. A replica polled with `restore_command`, 777 ms late and at 11% of a core. With `ingest` dead and commits hanging, health was `ok`.
+
+## Who knows that a database is stuck
+
+The answer needs two facts: whether anything streams now, and whether anything should. The second must survive the restart of every process. These options
+were compared by argument.
+
+| Option | Verdict |
+|---|---|
+| Ingesting processes report to the brokers | A restarted broker has forgotten the dead one, and a broker has no catalog to learn what it should expect. |
+| A flag "running" in the catalog | A store write for each stop and start, which a tenant's `ingest` may not make. |
+| Whether the log ends with a shutdown checkpoint | Exact and stateless, but someone must parse each stopped database's WAL after every restart, which wakes its replicas. |
+| The writer's session, as `timeline status` used it | A frozen process keeps it, and so does a gateway whose one database fails. A replica would have to stay awake to remember it. |
+| **A report to the replicas each second, and a clean shutdown as an opening of its own kind** | Chosen. The writer's id already carries a kind, is durable, and is copied by reconciliation and moves. Seals and deletions are known there too. Neither message wakes a replica. |
+
+The same two messages then gave `postgres list`, and the signal for a waiting gateway. A finding needs two replicas, since one may be cut off.
+
+Two cases remain that no node can tell apart. A stopped primary that starts while nothing reaches it looks like one that is still stopped. A timeline whose last
+writer was an `ingest` of 0.5.0 may be running or stopped, and counts as stopped: otherwise every sleeping database would be critical after the upgrade.
+
+My first version listed every absent timeline at each inspection. That decodes a hibernating record for each, on the event loop, exactly when a pool has
+failed. It now stops at the 64 that a report holds.
+
+## How the second gateway waits
+
+| Option | Verdict |
+|---|---|
+| Try the slot twice a second | A connection and an `ERROR` in the primary's log for each attempt. |
+| Block in `DROP_REPLICATION_SLOT ... WAIT` on a second slot | Instant, but a second process and slot on every primary. |
+| Watch the other gateway through the brokers | Commits would depend on a broker, and a gateway that runs can still fail to reach one primary. |
+| **Ask the replicas** | Chosen. No connection to the primary. A wrong answer costs one refused attempt, because the slot is the lock and the terms are the fence. |
+
+A gateway takes the slot before it opens the timeline, or the waiting one would fence the working one. The election can commit more than the comparison has
+covered, and then it compares again. `postgres ingest` keeps the opposite order for its first connection, because its documented way to replace a process is to start another.
+
+`ingest` compares from the start of the slot's segment, 8 MiB on average. A takeover does that for all databases at once, so a gateway starts 16 to 32 KiB
+before the slot's position. The argument never needed more: only confirmations move a slot.
+
+## Names
+
+The entry is keyed by the current timeline, with an index by name. It then travels with its timeline through views, tenants' restrictions and deletions, with no rule of its
+own. The link's commit moves it, and it never moves back. `init --name` commits twice: the timeline with the name, and the address once the slot exists.
+With one commit the gateway would find no slot, and wait for its retry.
+
+A wake-up on a new disk needed a promotion, and so a timeline. It does not: a standby that is stopped and started without `standby.signal` runs crash recovery,
+and continues PostgreSQL's timeline. Only the slot is missing, and the name is the evidence that `init` lacked to create it again.
+
+## The replication server
+
+`pgwire` without its default features is only the message codec, which is what we use. Its server framework is built around SQL queries and their types, and a
+replication session has four commands.
+
+| Question | Choice |
+|---|---|
+| How does a client name its database? | In `user`. A physical replication connection sends no `dbname`. The suffix `@walbroker` lets `restore-wal` and `failover` recognize a gateway without connecting. |
+| Which timeline supplies a byte? | The oldest that has it. A successor is empty until it is ingested, and a sealed timeline can end below the switch, or inside the zeros of a WAL switch. |
+| Does it send an incomplete record? | No. See below. |
+| `hot_standby_feedback` | Ignored. It would have to reach whichever gateway holds the slot, and would let a read-only certificate stop the primary's vacuum. |
+
+A committed log often ends inside a record, which a failover abandons. A standby that has received the first part waits for the rest at an LSN that the new timeline
+may not reach for a long time. So the gateway finds record ends from the page headers, and holds back the rest. Above 256 KiB it reads those bytes again.
+
+## Patroni
+
+`pre_promote` runs the whole `postgres failover`, so every check applies, and Patroni's own promotion then finds a primary. The test stops the standby's WAL sender,
+commits 20,000 rows that only the log nodes get, and kills the primary. Patroni always points its standbys at the leader, so they cannot use a gateway.

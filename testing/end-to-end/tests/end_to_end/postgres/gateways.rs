@@ -1,0 +1,244 @@
+//! Two gateways ingest the named databases of one pool.
+
+use std::fs;
+
+use futures::TryStreamExt;
+use tonic::Code;
+use walbroker_client::Transport;
+use walbroker_core::{NodeId, TenantId};
+use walbroker_harness::postgres::{PASSWORD, read_output};
+use walbroker_local_cluster::{NodeName, Signal};
+use walbroker_proto::Identity;
+use walbroker_proto::v1::databases_client::DatabasesClient;
+use walbroker_proto::v1::{AddDatabaseRequest, ListDatabasesRequest, RemoveDatabaseRequest};
+
+use super::health::{expect_no_absence, wait_for_absence, wait_for_health};
+use super::host::*;
+use super::operations::{read_server_log, wait_for_rows};
+use crate::support::wait_until;
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn other_gateway_takes_over_from_a_dead_or_frozen_one_and_otherwise_stays_away() {
+    let mut host = Host::start().await;
+    let primary = host.create_database("shop").await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    for signal in [Signal::KILL, Signal::STOP, Signal::TERM] {
+        let writer = host.find_writer("shop").await;
+        let node = host.cluster.get_node_mut(writer);
+        match signal {
+            Signal::KILL => node.kill_process().unwrap(),
+            Signal::STOP => node.pause_process().unwrap(),
+            _ => host.cluster.stop_node(writer).await.unwrap(),
+        }
+        insert_rows(&primary, 10_000).await;
+        wait_until("the other gateway is the writer", async || {
+            host.find_writer("shop").await != writer
+        })
+        .await;
+        match signal {
+            Signal::STOP => host.cluster.get_node_mut(writer).resume_process().unwrap(),
+            _ => host.cluster.start_node(writer).await.unwrap(),
+        }
+        insert_rows(&primary, 1).await;
+    }
+
+    wait_for_health(&host.cluster).await;
+    let sql = "SELECT pid FROM pg_stat_replication";
+    let expected = (
+        primary.run_query(sql).await.unwrap(),
+        read_server_log(&primary),
+    );
+    expect_no_absence(&host.cluster).await;
+    assert_eq!(
+        (
+            primary.run_query(sql).await.unwrap(),
+            read_server_log(&primary)
+        ),
+        expected
+    );
+    assert_eq!(expected.0.lines().count(), 1);
+
+    drop(primary);
+    host.start_standby(&mut standby, "shop").await;
+    wait_for_rows(&mut standby, 30_003).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn error_of_one_database_is_named_and_affects_no_other() {
+    let mut host = Host::start().await;
+    let (mut shop, blog) = (
+        host.create_database("shop").await,
+        host.create_database("blog").await,
+    );
+    shop.stop_server(Signal::INT).await.unwrap();
+    host.wait_for_state("shop", "stopped").await;
+    expect_no_absence(&host.cluster).await;
+
+    // The log still ends with the shutdown, but the server runs.
+    let password_path = host.gateways.password_directory.join("shop");
+    fs::write(&password_path, "wrong").unwrap();
+    shop.start_server().await.unwrap();
+    wait_for_absence(&host.cluster, "database shop, timeline").await;
+    let error = host.wait_for_state("shop", "absent").await["error"].take();
+    assert!(
+        error
+            .as_str()
+            .unwrap()
+            .contains("password authentication failed"),
+        "{error}"
+    );
+    insert_rows(&blog, 1).await;
+
+    fs::write(&password_path, PASSWORD).unwrap();
+    insert_rows(&shop, 1).await;
+    wait_for_health(&host.cluster).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn only_the_gateways_of_its_pool_ingest_a_database() {
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    let mut command = host.build_server_command(&primary, &["init", "--name=shop", "--pool=east"]);
+    read_output(&mut command).await.unwrap();
+    wait_for_absence(&host.cluster, "no process reports on it").await;
+    primary
+        .wait_for_condition("count(*) = 0 FROM pg_stat_replication")
+        .await
+        .unwrap();
+
+    let gateway = NodeName::Gateway(NodeId(2));
+    host.cluster.stop_node(gateway).await.unwrap();
+    host.cluster
+        .get_node_mut(gateway)
+        .arguments
+        .push("--pg-pool=east".into());
+    host.cluster.start_node(gateway).await.unwrap();
+    insert_rows(&primary, 1).await;
+    assert_eq!(host.find_writer("shop").await, gateway);
+
+    host.cluster
+        .run_command(&["postgres", "remove", "shop"])
+        .await;
+    assert!(host.wait_for_state("shop", "absent").await["server"].is_null());
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn administrator_adds_lists_and_removes_a_database_with_grpc() {
+    let mut host = Host::start().await;
+    let mut primary = host.start_server("shop").await;
+    fs::write(host.gateways.password_directory.join("shop"), PASSWORD).unwrap();
+    let connect = async |identity| {
+        let transport =
+            Transport::new(&host.cluster.create_transport_settings(identity).unwrap()).unwrap();
+        let address = &host.cluster.get_gateway_addresses()[0];
+        DatabasesClient::new(
+            transport
+                .connect_channel(address, Identity::Gateway(NodeId(1)))
+                .await
+                .unwrap(),
+        )
+    };
+    let request = AddDatabaseRequest {
+        name: "shop".into(),
+        tenant: 7,
+        host: "127.0.0.1".into(),
+        port: primary.port.into(),
+        user: "postgres".into(),
+        ..AddDatabaseRequest::default()
+    };
+    let result = connect(Identity::Writer(TenantId(7)))
+        .await
+        .add_database(request.clone())
+        .await;
+    assert_eq!(result.unwrap_err().code(), Code::PermissionDenied);
+
+    let mut client = connect(Identity::Admin).await;
+    let timeline = client
+        .add_database(request.clone())
+        .await
+        .unwrap()
+        .into_inner()
+        .timeline;
+    create_table(&primary).await;
+    assert_eq!(
+        client
+            .add_database(request.clone())
+            .await
+            .unwrap()
+            .into_inner()
+            .timeline,
+        timeline
+    );
+    for (request, expected) in [
+        (
+            AddDatabaseRequest {
+                name: "../shop".into(),
+                ..request.clone()
+            },
+            Code::InvalidArgument,
+        ),
+        (
+            AddDatabaseRequest {
+                port: 70_000,
+                ..request.clone()
+            },
+            Code::InvalidArgument,
+        ),
+        (
+            AddDatabaseRequest {
+                tenant: 8,
+                ..request.clone()
+            },
+            Code::FailedPrecondition,
+        ),
+        (
+            AddDatabaseRequest {
+                port: host.template.port.into(),
+                ..request
+            },
+            Code::Unavailable,
+        ),
+    ] {
+        assert_eq!(
+            client.add_database(request).await.unwrap_err().code(),
+            expected
+        );
+    }
+    host.wait_for_state("shop", "streaming").await;
+    let stream = client
+        .list_databases(ListDatabasesRequest::default())
+        .await
+        .unwrap()
+        .into_inner();
+    let [database] = &stream.try_collect::<Vec<_>>().await.unwrap()[..] else {
+        panic!("expected one database");
+    };
+    assert_eq!(
+        (
+            &*database.name,
+            database.tenant,
+            &database.timeline,
+            &*database.state
+        ),
+        ("shop", 7, &timeline, "streaming")
+    );
+
+    let build_removal = |name: &str| RemoveDatabaseRequest { name: name.into() };
+    assert_eq!(
+        client
+            .remove_database(build_removal("blog"))
+            .await
+            .unwrap_err()
+            .code(),
+        Code::NotFound
+    );
+    client.remove_database(build_removal("shop")).await.unwrap();
+    primary
+        .wait_for_condition("count(*) = 0 FROM pg_stat_replication")
+        .await
+        .unwrap();
+}
