@@ -67,7 +67,7 @@ pub struct ReadPlan {
 
 impl ReadPlan {
     /// Returns whether a part is offloaded.
-    pub fn has_tail(&self) -> bool {
+    pub fn has_offloaded_part(&self) -> bool {
         self.parts.iter().any(ReadPart::is_offloaded)
     }
 

@@ -217,7 +217,7 @@ impl LogNode {
         match completion {
             Completion::Read { task, result } => {
                 if let Some((read, plan)) = self.context.reads.finish_read(task) {
-                    if result.is_err() && plan.has_tail() {
+                    if result.is_err() && plan.has_offloaded_part() {
                         self.context.archiver.audits.add_suspect(plan.timeline);
                     }
                     self.update_reading_replica(read, |replica, context, read| {

@@ -214,7 +214,7 @@ impl Log {
     /// Leaves the bytes below `lsn` to the uploaded segments.
     pub(super) fn discard_prefix(&mut self, context: &mut Context, lsn: Lsn) {
         self.offload_prefix(context, lsn);
-        self.release_extents(context, lsn);
+        self.release_offloaded_range(context, lsn);
     }
 
     /// Leaves the disk's bytes below `lsn` to partial segments.
@@ -251,7 +251,7 @@ impl Log {
     }
 
     /// Reads the offloaded bytes from their segment from now on, if they end at or below `lsn`.
-    pub(super) fn release_extents(&mut self, context: &mut Context, lsn: Lsn) {
+    pub(super) fn release_offloaded_range(&mut self, context: &mut Context, lsn: Lsn) {
         if self.retained_lsn < self.start_lsn && self.start_lsn <= lsn {
             (self.retained_lsn, self.extents) = (self.start_lsn, Vec::new());
             self.save_metadata(context);

@@ -328,7 +328,7 @@ impl World {
     /// Like [`Self::read_plan`], but takes offloaded bytes that it cannot read from a peer, and stores
     /// them again.
     pub(crate) fn read_or_fetch_plan(&mut self, node: NodeId, plan: &ReadPlan) -> Option<Bytes> {
-        if !plan.has_tail() {
+        if !plan.has_offloaded_part() {
             return self.read_plan(node, plan);
         }
         let mut data = Vec::new();

@@ -204,7 +204,7 @@ impl Replica {
             }
         }
         self.log
-            .release_extents(context, self.get_store_compared_lsn());
+            .release_offloaded_range(context, self.get_store_compared_lsn());
         self.clear_resolved_mismatch();
         self.trim_log(context);
     }

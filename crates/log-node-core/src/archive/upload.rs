@@ -127,7 +127,7 @@ impl Replica {
             self.update_uploader(|uploader, view| uploader.advance_uploaded(context, view, lsn));
             self.clear_resolved_mismatch();
             self.log
-                .release_extents(context, self.get_store_compared_lsn());
+                .release_offloaded_range(context, self.get_store_compared_lsn());
         }
         self.trim_log(context);
     }

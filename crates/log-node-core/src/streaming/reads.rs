@@ -116,7 +116,7 @@ impl Replica {
             self.plan_read(read.get_admitted_range()),
         );
         // A peer's read is not passed on, because it could return to that peer.
-        let action = if plan.has_tail() && !is_peer_session(context, read.session) {
+        let action = if plan.has_offloaded_part() && !is_peer_session(context, read.session) {
             Action::ReadWithPeers {
                 task,
                 plan: plan.clone(),

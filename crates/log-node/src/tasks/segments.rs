@@ -100,7 +100,7 @@ impl Storage {
         };
         let (written, data) = match self.read_segment(plan.clone(), segment).await {
             // The offloaded prefix stays uncompared, which only a drain justifies.
-            Err(_) if stored_digest.is_err() && plan.has_tail() && self.is_draining() => {
+            Err(_) if stored_digest.is_err() && plan.has_offloaded_part() && self.is_draining() => {
                 self.confirm_disk_suffix(plan, key).await?;
                 return Ok(UploadOutcome::Stored);
             }
