@@ -9,6 +9,7 @@ use walbroker_core::protocol::{Fetch, RequestBody};
 use walbroker_core::timeouts::RECOVERY_ELECTION_TIMEOUT;
 use walbroker_core::{Instant, Lsn, Membership, NodeId, Term, TimelineId};
 
+use super::offloaded_prefix::OffloadedPrefixes;
 use crate::SessionId;
 use crate::context::Context;
 
@@ -60,6 +61,8 @@ pub(crate) struct CatchUp {
     /// The latest expiry of the grants of the peers that have answered a joining replica. `None` if
     /// one is unknown, or if this replica may have granted at its membership version.
     peer_grant_expiry: Option<Instant>,
+    /// Present once a fetch has failed, until the log advances.
+    pub(super) offloaded_prefixes: Option<OffloadedPrefixes>,
     /// Whether a client waits for the replica.
     is_requested: bool,
     /// The last writer that the unverified replica has refused, which learns when that ends.
@@ -79,6 +82,7 @@ impl CatchUp {
             short_answer_counts: Default::default(),
             recovery_deadline: None,
             peer_grant_expiry: None,
+            offloaded_prefixes: None,
             is_requested: false,
             refused_writer: None,
         }
@@ -123,6 +127,14 @@ impl CatchUp {
     /// Returns whether the fetch in flight has timed out or lost its donor.
     pub(super) fn has_fetch_failed(&self, context: &Context) -> bool {
         matches!(self.step, Step::Fetching { donor, deadline } if context.now >= deadline || !context.is_peer_alive(donor))
+    }
+
+    /// Notes that the fetch in flight was refused or has timed out.
+    pub(super) fn record_failed_fetch(&mut self) {
+        if let Step::Fetching { donor, .. } = self.step {
+            let prefixes = self.offloaded_prefixes.get_or_insert_default();
+            prefixes.record_failure(donor);
+        }
     }
 
     fn is_fetch_slow(&self, now: Instant) -> bool {

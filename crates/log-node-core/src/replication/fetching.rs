@@ -23,9 +23,7 @@ impl Replica {
             return self.stop_catch_up(context);
         }
         match &self.catch_up {
-            Some(catch_up) if catch_up.has_fetch_failed(context) => {
-                self.finish_attempt(context, false)
-            }
+            Some(catch_up) if catch_up.has_fetch_failed(context) => self.fail_attempt(context),
             Some(catch_up) if catch_up.is_deferred() && self.is_deferrable(context) => {}
             Some(catch_up) if !catch_up.is_deferred() && !catch_up.is_retry_due(context.now) => {}
             None if !self.needs_log_synchronization(context)
@@ -111,7 +109,12 @@ impl Replica {
                 .reconciliation
                 .as_ref()
                 .is_some_and(|state| !state.has_answer(donor));
-        let available_bytes = if needs_state_alone || self.is_copy_paused(context) {
+        let prefixes = self
+            .catch_up
+            .as_ref()
+            .and_then(|catch_up| catch_up.offloaded_prefixes.as_ref());
+        let has_failed = prefixes.is_some_and(|prefixes| prefixes.needs_state(donor));
+        let available_bytes = if needs_state_alone || has_failed || self.is_copy_paused(context) {
             0
         } else {
             self.get_available_bytes(context)
@@ -163,8 +166,14 @@ impl Replica {
                 state.progress.commit_lsn.max(state.history.get_base_lsn()),
             );
         }
+        if before.1 == self.acceptor.end_lsn {
+            self.skip_offloaded_prefix(context, donor, &state, is_accepted);
+        }
         let has_advanced = before != (self.log.get_version(), self.acceptor.end_lsn);
         if has_advanced {
+            if let Some(catch_up) = &mut self.catch_up {
+                catch_up.offloaded_prefixes = None;
+            }
             self.acknowledge_log(context);
         }
         self.complete_reconciliation(context);
@@ -187,7 +196,7 @@ impl Replica {
         refused: &Refused,
     ) {
         if refused.tag == RequestTag::Fetch && self.get_fetch_from(peer).is_some() {
-            self.finish_attempt(context, false);
+            self.fail_attempt(context);
         }
     }
 
@@ -379,6 +388,13 @@ impl Replica {
         ) {
             self.raise_alarm(context, Alarm::LogLost);
         }
+    }
+
+    fn fail_attempt(&mut self, context: &mut Context) {
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.record_failed_fetch();
+        }
+        self.finish_attempt(context, false);
     }
 
     fn finish_attempt(&mut self, context: &mut Context, has_advanced: bool) {

@@ -9,6 +9,7 @@ pub(crate) mod exclusion;
 mod failed_openings;
 pub(crate) mod fetches;
 mod fetching;
+mod offloaded_prefix;
 mod progress;
 mod silent_writer;
 pub(crate) mod state_transfer;

@@ -310,31 +310,48 @@ fn full_disk_needs_no_store_for_an_unconfirmed_segment_that_its_donor_holds() {
     simulation.wait_until(10, |it| get_absent_commit_lsn(it).0 == SEGMENT_BYTES + 20);
 }
 
+/// Returns whether commits stop beside a replica that returns with `held_bytes` during a store outage.
+fn is_catch_up_blocked(budget_bytes: u64, held_bytes: u64) -> bool {
+    let mut simulation = start_small_disks(budget_bytes);
+    simulation.commit_bytes(held_bytes);
+    simulation.run_seconds(1);
+    simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
+    let end_lsn = simulation.commit_bytes(900 - held_bytes);
+    simulation.run_seconds(15);
+    let offload_count = if budget_bytes < 2 * SEGMENT_BYTES {
+        2
+    } else {
+        0
+    };
+    assert_eq!(simulation.get_count("event.Offloaded"), offload_count);
+    for node in LOG_NODES {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    simulation.start_node(ABSENT_NODE);
+    simulation.run_seconds(20);
+    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+    let is_blocked = is_append_blocked(&mut simulation, 10);
+    for node in LOG_NODES {
+        simulation.remove_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    simulation.wait_until(60, |simulation| {
+        simulation.get_committed_lsn(TIMELINE) > end_lsn
+    });
+    simulation.commit_bytes(SEGMENT_BYTES / 2);
+    simulation.check_recovery();
+    is_blocked
+}
+
+#[test]
+fn replica_without_earlier_bytes_catches_up_over_offloaded_ones_without_the_store() {
+    assert!(!is_catch_up_blocked(1500, 0));
+}
+
 #[test]
 fn known_issue_catch_up_over_offloaded_bytes_needs_the_store() {
-    let is_blocked = |budget_bytes, offload_count| {
-        let mut simulation = start_small_disks(budget_bytes);
-        simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
-        let end_lsn = simulation.commit_bytes(900);
-        simulation.run_seconds(15);
-        assert_eq!(simulation.get_count("event.Offloaded"), offload_count);
-        let faults = LOG_NODES.map(|node| Fault::Store(node, StoreFault::Refusal));
-        faults
-            .into_iter()
-            .for_each(|fault| simulation.add_fault(fault));
-        simulation.start_node(ABSENT_NODE);
-        simulation.run_seconds(20);
-        simulation.stop_node(MEMBERS[0], Shutdown::Crash);
-        let is_blocked = is_append_blocked(&mut simulation, 10);
-        faults
-            .into_iter()
-            .for_each(|fault| simulation.remove_fault(fault));
-        simulation.wait_until(60, |it| it.get_committed_lsn(TIMELINE) > end_lsn);
-        is_blocked
-    };
-    assert!(!is_blocked(64 * SEGMENT_BYTES, 0));
+    assert!(!is_catch_up_blocked(64 * SEGMENT_BYTES, 100));
     assert!(
-        is_blocked(1500, 2),
+        is_catch_up_blocked(1500, 100),
         "known issue no longer shows: a replica catches up over offloaded bytes without the store; remove it from docs/known-issues.md and invert this test"
     );
 }

@@ -109,18 +109,32 @@ fn segments_after_a_range_that_every_replica_has_lost_are_stored() {
 }
 
 #[test]
-fn known_issue_range_that_every_replica_has_lost_blocks_a_move() {
+fn move_and_rebuild_finish_although_every_replica_has_lost_a_range() {
     let mut simulation = start_with_lost_range(SimulationSettings::default());
     simulation.begin_move(MEMBERS[0]);
-    simulation.run_seconds(60);
-    let shows = !simulation
-        .get_spec(TIMELINE)
-        .membership
-        .members
-        .contains(&SPARE_NODE);
+    simulation.wait_until(60, |simulation| {
+        simulation
+            .get_spec(TIMELINE)
+            .membership
+            .members
+            .contains(&SPARE_NODE)
+    });
+    assert!(simulation.lose_disk(MEMBERS[1], DiskLoss::Wipe));
+    simulation.start_node(MEMBERS[1]);
+    simulation.run_seconds(20);
+    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+    simulation.commit_bytes(10);
+    simulation.wait_for_delivery();
+}
+
+#[test]
+fn known_issue_range_that_every_replica_has_lost_stops_trimming() {
+    let mut simulation = start_with_lost_range(SimulationSettings::default());
+    simulation.commit_bytes(3 * SEGMENT_BYTES);
+    simulation.run_seconds(120);
     assert!(
-        shows,
-        "known issue no longer shows: a move ends despite a lost range; remove it from docs/known-issues.md and invert this test"
+        simulation.get_trimmed_lsn() < Lsn(SEGMENT_BYTES),
+        "known issue no longer shows: a timeline is trimmed despite a lost range; remove it from docs/known-issues.md and invert this test"
     );
 }
 

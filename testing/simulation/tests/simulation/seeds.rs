@@ -32,6 +32,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "read.Segment",
     "read.Partial",
     "partial.Delete",
+    "branch.offloaded_prefix_skipped",
     "partial.archival_checked",
     "refusal.Backpressure",
     "refusal.Behind",

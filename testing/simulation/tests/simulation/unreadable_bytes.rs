@@ -88,9 +88,17 @@ fn bytes_of_a_lagging_holder_are_served_although_the_remainder_is_gone() {
             []
         );
     }
-    // The holder lacks acknowledged bytes, so it answers no client itself.
-    assert!(!is_verified(&simulation, HOLDER));
-    assert_eq!(read_bytes(&mut simulation, HOLDER, 0..HELD_BYTES), []);
+    // The holder has stored its bytes, and has passed the remainder like its peers.
+    assert!(is_verified(&simulation, HOLDER));
+    assert_eq!(simulation.get_archived_lsn(TIMELINE), Lsn(HELD_BYTES));
+    assert_eq!(
+        read_bytes(&mut simulation, HOLDER, 0..HELD_BYTES).len() as u64,
+        HELD_BYTES
+    );
+    assert_eq!(
+        read_bytes(&mut simulation, HOLDER, HELD_BYTES..HELD_BYTES + 20),
+        []
+    );
 }
 
 /// A donor's refusal would otherwise hide its state.

@@ -3,7 +3,7 @@
 //! A range waits for its comparison with the store, for the checkpoint of its bytes, and for the
 //! removal of all earlier bytes. On a slow store these waits overlap. See `journal/disk-pressure.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub(super) struct Offloader {
     offloading_bytes: u64,
     /// The best one is last.
     candidates: Vec<TimelineId>,
+    /// The replicas that must free their bytes to catch up, whatever the disk holds.
+    requested_timelines: BTreeSet<TimelineId>,
     is_progress: bool,
     selection_time: Instant,
     next_selection_time: Instant,
@@ -70,9 +72,26 @@ impl Offloader {
     }
 }
 
+impl Archiver {
+    /// Makes one attempt to offload all bytes of the replica of `timeline`.
+    pub(crate) fn request_offload(&mut self, timeline: TimelineId) {
+        self.offloader.requested_timelines.insert(timeline);
+    }
+}
+
 impl LogNode {
     pub(super) fn maintain_offloads(&mut self) {
         self.free_pending_ranges();
+        while Archiver::has_capacity(&self.context)
+            && let Some(timeline) = self
+                .context
+                .archiver
+                .offloader
+                .requested_timelines
+                .pop_first()
+        {
+            self.start_offload(timeline, true);
+        }
         let (now, offloader) = (self.context.now, &mut self.context.archiver.offloader);
         if now - offloader.selection_time >= SELECTION_INTERVAL {
             offloader.candidates = Vec::new();
@@ -86,7 +105,7 @@ impl LogNode {
         while self.may_start_offload()
             && let Some(timeline) = self.context.archiver.offloader.candidates.pop()
         {
-            self.start_offload(timeline);
+            self.start_offload(timeline, false);
         }
     }
 
@@ -116,14 +135,18 @@ impl LogNode {
         }
     }
 
-    fn find_offload(&self, timeline: TimelineId) -> Option<(ArchiveView, Range<Lsn>)> {
+    fn find_offload(
+        &self,
+        timeline: TimelineId,
+        is_requested: bool,
+    ) -> Option<(ArchiveView, Range<Lsn>)> {
         let (context, offloader) = (&self.context, &self.context.archiver.offloader);
         let range = match self.replicas.get_replica(timeline) {
             Some(replica) => {
                 let range = replica.get_offloadable_range(context, offloader.is_store_slow())?;
                 let range = offloader.find_remainder(timeline, range)?;
                 Some(range).filter(|range| {
-                    replica.is_offload_worthwhile(context, range.end - range.start)
+                    is_requested || replica.is_offload_worthwhile(context, range.end - range.start)
                 })?
             }
             None => {
@@ -145,7 +168,7 @@ impl LogNode {
         let (mut candidates, mut candidate_bytes) = (Vec::new(), 0);
         for (view, range) in awake
             .chain(hibernating)
-            .filter_map(|id| self.find_offload(id))
+            .filter_map(|id| self.find_offload(id, false))
         {
             // Members with equal disks would otherwise all store the same bytes at the same time.
             let is_preferred =
@@ -172,12 +195,12 @@ impl LogNode {
         offloader.candidates = Vec::from_iter(candidates.into_iter().map(|(_, id)| id));
     }
 
-    fn start_offload(&mut self, timeline: TimelineId) {
-        let Some((view, range)) = self.find_offload(timeline) else {
+    fn start_offload(&mut self, timeline: TimelineId, is_requested: bool) {
+        let Some((view, range)) = self.find_offload(timeline, is_requested) else {
             return;
         };
         let offloader = &self.context.archiver.offloader;
-        let is_progress = offloader.is_progress;
+        let is_progress = offloader.is_progress && !is_requested;
         let mode = if offloader.is_store_slow() && view.archived_lsn < range.end {
             ArchiveMode::Create
         } else {

@@ -58,18 +58,17 @@ async fn rebooted_holder_is_verified_although_its_peers_cannot_read_the_log() {
 async fn peers_serve_the_bytes_of_a_holder_that_has_missed_a_lost_range() {
     let (_cluster, client, timeline) = read_beside_lost_tails(100).await;
     let reader = client.get_reader();
-    let state = reader.get_replica_state(NODES[1], timeline).await.unwrap();
-    assert!(!state.progress.is_verified, "{state:?}");
-    assert!(
-        reader
-            .read_replica(NODES[1], timeline, Lsn(0), 1)
-            .await
-            .is_err()
-    );
-    assert!(
-        reader
-            .read_replica(PEERS[0], timeline, Lsn(HELD_BYTES as u64), 1)
-            .await
-            .is_err()
-    );
+    wait_until("the holder is verified", async || {
+        let state = reader.get_replica_state(NODES[1], timeline).await;
+        state.is_ok_and(|state| state.progress.is_verified)
+    })
+    .await;
+    for node in NODES {
+        let reply = reader
+            .read_replica(node, timeline, Lsn(0), HELD_BYTES as u64)
+            .await;
+        assert!(reply.unwrap().data == vec![1; HELD_BYTES]);
+        let lsn = Lsn(HELD_BYTES as u64);
+        assert!(reader.read_replica(node, timeline, lsn, 1).await.is_err());
+    }
 }
