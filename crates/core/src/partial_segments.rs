@@ -286,13 +286,20 @@ async fn select_superseded<Store: PartialStore>(
     }
 }
 
-/// Deletes the objects whose segment is stored, merges many small ones, and deletes the superseded ones.
-pub async fn sweep_partials<Store: PartialStore>(store: &Store) -> Result<(), Store::Error> {
+/// Deletes the objects whose segment is stored or lies below `archive_start_lsn`, merges many small
+/// ones, and deletes the superseded ones.
+pub async fn sweep_partials<Store: PartialStore>(
+    store: &Store,
+    archive_start_lsn: Lsn,
+) -> Result<(), Store::Error> {
     let (mut listed, segment_size) = (store.list_partials().await?, store.get_segment_size());
     listed.sort_by_key(|object| object.start);
     let get_segment = |object: &Range<Lsn>| segment_size.get_index(object.start);
     for objects in listed.chunk_by(|left, right| get_segment(left) == get_segment(right)) {
-        let mut superseded = select_superseded(store, None, objects.to_vec()).await?;
+        let mut superseded = objects.to_vec();
+        if objects.iter().any(|object| object.end > archive_start_lsn) {
+            superseded = select_superseded(store, None, superseded).await?;
+        }
         if superseded.is_empty() {
             superseded = merge_objects(store, objects.to_vec()).await?;
         }

@@ -118,6 +118,7 @@ pub enum Action {
     SweepPartials {
         timeline: TimelineId,
         segment_size: SegmentSize,
+        archive_start_lsn: Lsn,
     },
     /// Read the offloaded bytes of the plan, and discard them.
     Audit(ReadPlan),

@@ -413,7 +413,10 @@ impl EventLoop {
             Action::SweepPartials {
                 timeline,
                 segment_size,
-            } => self.start_task(|storage| storage.sweep_partials(timeline, segment_size)),
+                archive_start_lsn,
+            } => self.start_task(|storage| {
+                storage.sweep_partials(timeline, segment_size, archive_start_lsn)
+            }),
             Action::Audit(plan) => self.start_task(|storage| storage.audit_range(plan)),
             Action::ProbeStore => self.start_task(Storage::probe_store),
             Action::DeleteTails => {

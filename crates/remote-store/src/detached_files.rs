@@ -253,7 +253,7 @@ mod tests {
             .upload_segment(timeline, SegmentIndex(1), data.slice(..1024))
             .await
             .unwrap();
-        walbroker_core::partial_segments::sweep_partials(&partials)
+        walbroker_core::partial_segments::sweep_partials(&partials, Lsn(0))
             .await
             .unwrap();
         assert_eq!(read_segment(1).await.unwrap(), data[..1024]);

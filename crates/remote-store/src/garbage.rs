@@ -19,6 +19,7 @@ use walbroker_retention_core::{Garbage, Sweep};
 use crate::catalog::{SweepOutcome, SweepQueue};
 use crate::keys::{
     SEGMENTS_PREFIX, TAILS_PREFIX, TIMES_PREFIX, format_segment_key, format_segment_prefix,
+    parse_partial_key,
 };
 use crate::{CatalogClient, CatalogScope, RemoteStore, StoreError};
 
@@ -206,13 +207,16 @@ fn parse_timeline(key: &str) -> Option<TimelineId> {
     name.parse().ok()
 }
 
-/// Returns whether `key` belongs to an expired segment. Every such key begins with the segment's.
+/// Returns whether `key` belongs to an expired segment. Every such key begins with the segment's, or is
+/// that of a partial segment.
 fn is_expired(catalog: &Catalog, key: &str) -> bool {
     let spec = parse_timeline(key).and_then(|timeline| catalog.get_timeline(timeline));
     spec.is_some_and(|spec| {
         let [first_key, end_key] = [spec.start_lsn, catalog.get_archive_start_lsn(&spec)]
             .map(|lsn| format_segment_key(spec.id, spec.segment_size.get_index(lsn)));
         (first_key.as_str()..end_key.as_str()).contains(&key)
+            || parse_partial_key(key)
+                .is_some_and(|(_, range)| range.end <= catalog.get_archive_start_lsn(&spec))
     })
 }
 

@@ -102,7 +102,8 @@ fn replay_procedure<T>(
 #[derive(Clone, Debug)]
 pub(crate) enum Procedure {
     Archive(TaskId, Lsn, Bytes, ArchiveMode),
-    Sweep(SegmentSize),
+    /// Has the `archive_start_lsn` of the node's catalog.
+    Sweep(SegmentSize, Lsn),
 }
 
 #[derive(Clone, Debug)]
@@ -120,8 +121,8 @@ impl PartialTask {
                 let outcome = Some(partial_segments::archive_range(store, lsn, data, mode).await?);
                 Ok(Completion::Archive { task, outcome })
             }
-            Procedure::Sweep(segment_size) => {
-                partial_segments::sweep_partials(store).await?;
+            Procedure::Sweep(segment_size, archive_start_lsn) => {
+                partial_segments::sweep_partials(store, archive_start_lsn).await?;
                 Ok(Completion::SweepPartials {
                     timeline: self.timeline,
                     segment_size,
@@ -147,7 +148,7 @@ impl PartialTask {
                 task,
                 outcome: None,
             },
-            Procedure::Sweep(segment_size) => Completion::SweepPartials {
+            Procedure::Sweep(segment_size, _) => Completion::SweepPartials {
                 timeline: self.timeline,
                 segment_size,
                 has_failed: true,

@@ -55,15 +55,29 @@ impl Storage {
         self,
         timeline: TimelineId,
         segment_size: SegmentSize,
+        archive_start_lsn: Lsn,
     ) -> Completion {
-        // A deleted timeline has its own sweep, which a merge could follow.
-        let has_failed = self.catalog.get_catalog().get_timeline(timeline).is_some()
-            && sweep_partials(&self.remote.get_partials(timeline, segment_size))
-                .await
-                .inspect_err(
-                    |error| tracing::warn!(%timeline, %error, "cannot sweep partial segments"),
-                )
-                .is_err();
+        let catalog = self.catalog.get_catalog();
+        let sweep = async {
+            // A deleted timeline has its own sweep, which a merge could follow.
+            let Some(spec) = catalog.get_timeline(timeline) else {
+                return Ok(());
+            };
+            if archive_start_lsn > spec.start_lsn {
+                self.remote
+                    .check_catalog_position(catalog.get_position())
+                    .await?;
+            }
+            sweep_partials(
+                &self.remote.get_partials(timeline, segment_size),
+                archive_start_lsn,
+            )
+            .await
+        };
+        let result = sweep.await;
+        let has_failed = result
+            .inspect_err(|error| tracing::warn!(%timeline, %error, "cannot sweep partial segments"))
+            .is_err();
         Completion::SweepPartials {
             timeline,
             segment_size,

@@ -77,13 +77,13 @@ async fn any_range_is_readable_before_and_after_each_sweep() {
                 gaps,
                 [5_000_000..6_000_000, 6_000_001..7_000_000].map(to_lsns)
             );
-            sweep_partials(&partials).await.unwrap();
+            sweep_partials(&partials, Lsn(0)).await.unwrap();
         }
         store
             .upload_segment(TIMELINE, SegmentIndex(0), data.clone())
             .await
             .unwrap();
-        sweep_partials(&partials).await.unwrap();
+        sweep_partials(&partials, Lsn(0)).await.unwrap();
         assert_eq!(partials.list_partials().await.unwrap(), []);
         verify_reads().await;
     }
@@ -143,7 +143,7 @@ async fn damaged_cover_supersedes_nothing_and_is_replaced() {
             damage(&mut content);
             std::fs::write(path, content).unwrap();
         }
-        sweep_partials(&partials).await.unwrap();
+        sweep_partials(&partials, Lsn(0)).await.unwrap();
         assert_eq!(partials.list_partials().await.unwrap().len(), 2);
         assert!(partials.read_range(to_lsns(5000..6000)).await.unwrap() == data[5000..6000]);
         assert!(partials.read_range(to_lsns(0..10_000)).await.is_err());
@@ -153,4 +153,19 @@ async fn damaged_cover_supersedes_nothing_and_is_replaced() {
             .unwrap();
         assert!(partials.read_range(to_lsns(0..10_000)).await.unwrap() == data[..10_000]);
     }
+}
+
+#[tokio::test]
+async fn expired_objects_are_deleted_without_their_segment() {
+    let (fixture, data) = (Fixture::new(), generate_bytes(1, SEGMENT_BYTES + 100));
+    let (store, kept) = (
+        fixture.open_store("test"),
+        SEGMENT_BYTES..SEGMENT_BYTES + 100,
+    );
+    let partials = get_partials(&store);
+    create_objects(partials, &data, &[0..100, kept.clone()]).await;
+    sweep_partials(&partials, Lsn(SEGMENT_BYTES as u64))
+        .await
+        .unwrap();
+    assert_eq!(partials.list_partials().await.unwrap(), [to_lsns(kept)]);
 }

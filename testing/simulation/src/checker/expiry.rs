@@ -74,6 +74,9 @@ impl World {
             start_lsn.is_none_or(|lsn| (index.0 + 1) * SEGMENT_BYTES <= lsn.0),
             "retention: node {node} deletes segment {index} of {timeline}, which has not expired"
         );
+        // The listing that has found the segment has its partial segments too.
+        let partials = &mut self.store.partials;
+        partials.retain(|key, _| (key.0, key.1.0 / SEGMENT_BYTES) != (timeline, index.0));
         if self.store.segments.remove(&(timeline, index)).is_some() {
             self.coverage.count_path("retention.deleted_segment");
         }

@@ -46,6 +46,9 @@ impl World {
         assert!(
             lsn >= object.end
                 || self
+                    .find_archive_start_lsn(timeline)
+                    .is_none_or(|lsn| object.end <= lsn)
+                || self
                     .history
                     .timelines_with_lost_partials
                     .contains(&timeline),

@@ -120,7 +120,8 @@ fn build_request(
         Action::SweepPartials {
             timeline,
             segment_size,
-        } => start_procedure(timeline, Procedure::Sweep(segment_size)),
+            archive_start_lsn,
+        } => start_procedure(timeline, Procedure::Sweep(segment_size, archive_start_lsn)),
         Action::Audit(plan) => {
             let is_found = world.read_or_fetch_plan(node, &plan).is_some();
             Err(Completion::Audit {

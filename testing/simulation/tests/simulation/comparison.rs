@@ -323,7 +323,9 @@ fn is_catch_up_blocked(budget_bytes: u64, held_bytes: u64) -> bool {
     } else {
         0
     };
-    assert_eq!(simulation.get_count("event.Offloaded"), offload_count);
+    let is_offloaded =
+        |node: &&NodeId| simulation.get_disk_range(**node, TIMELINE).start > Lsn(held_bytes);
+    assert_eq!(MEMBERS.iter().filter(is_offloaded).count(), offload_count);
     for node in LOG_NODES {
         simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
     }

@@ -110,8 +110,9 @@ impl LogNode {
                 )
             }
         };
+        let archive_start_lsn = self.context.holds.catalog.get_archive_start_lsn(&view.spec);
         let audits = &mut self.context.archiver.audits;
-        if plan.range.is_empty() {
+        if plan.range.is_empty() || plan.range.end <= archive_start_lsn {
             audits.suspects.remove(&timeline);
         } else {
             audits.is_active = true;

@@ -185,9 +185,12 @@ impl LogNode {
             sweeps.due.remove(&timeline);
             sweeps.cursor = u128::from(timeline).wrapping_add(1).into();
             sweeps.active_count += 1;
+            let catalog = &context.holds.catalog;
+            let spec = catalog.get_timeline(timeline);
             context.actions.push_back(Action::SweepPartials {
                 timeline,
                 segment_size,
+                archive_start_lsn: spec.map_or(Lsn(0), |spec| catalog.get_archive_start_lsn(&spec)),
             });
         }
     }
