@@ -32,6 +32,7 @@ use crate::lifecycle::hibernation::ShardWatches;
 use crate::load::admission::AdmissionController;
 use crate::replication::exclusion::ExclusionState;
 use crate::replication::fetches::FetchQueue;
+use crate::streaming::parked::ParkedStreams;
 use crate::streaming::read_queue::ReadQueue;
 use crate::streaming::record_cache::RecordCache;
 
@@ -62,6 +63,7 @@ pub(super) struct Context {
     pub(super) peers: PeerTable<PeerProcess>,
     pub(super) exclusion: ExclusionState,
     pub(super) watches: ShardWatches,
+    pub(super) parked_streams: ParkedStreams,
     pub(super) store: StoreHealth,
     pub(super) reads: ReadQueue,
     pub(super) fetches: FetchQueue,
@@ -120,6 +122,7 @@ impl Context {
             peers: PeerTable::new(now, LOG_NODE_PEER_TIMEOUTS),
             exclusion: ExclusionState::default(),
             watches: ShardWatches::default(),
+            parked_streams: ParkedStreams::default(),
             store: StoreHealth::default(),
             reads: ReadQueue::default(),
             fetches: FetchQueue::new(identity.node, settings.transfer_bytes),

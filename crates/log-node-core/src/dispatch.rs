@@ -110,6 +110,10 @@ impl LogNode {
             self.update_replica(timeline, |replica, context| {
                 replica.end_session_stream(context, session)
             });
+            self.context
+                .update_parked_streams(timeline, |streams, context| {
+                    streams.close_session(context, timeline, session)
+                });
         }
         if matches!(closed.role, SessionRole::Consumer { .. }) {
             self.context.sessions.closed_consumers.insert(session);
@@ -120,6 +124,7 @@ impl LogNode {
     pub(super) fn end_closed_streams(&mut self) {
         let sessions = std::mem::take(&mut self.context.sessions.closed_consumers);
         if !sessions.is_empty() {
+            self.context.end_parked_streams(&sessions);
             self.replicas.update_matching(
                 |replica| replica.has_any_consumer(&sessions),
                 |replica| replica.handle_consumer_exits(&mut self.context, &sessions),
@@ -166,7 +171,7 @@ impl LogNode {
             }
             let mut index = indexes[position];
             if index == ReplicaIndex::NONE {
-                if !self.wake_for_request(role, timeline, &body) {
+                if !self.wake_for_request(session, role, timeline, &body) {
                     continue;
                 }
                 index = self.replicas.find_index(timeline);

@@ -11,6 +11,7 @@ use walbroker_health::{Cause, Finding, LogNodeFacts, ReplicaDetail, TailReferenc
 
 use super::LogNode;
 use super::replica::Replica;
+use crate::streaming::streams::Streams;
 
 /// Limits a report to about 150 KB.
 const MAX_REPORTED_MOVE_COUNT: usize = 1024;
@@ -139,14 +140,15 @@ impl LogNode {
             return Some(replica.build_detail());
         }
         let (spec, _) = self.find_idle_report(timeline)?;
+        let streams = self.context.parked_streams.get(&timeline);
         Some(ReplicaDetail {
             spec,
             consumer_node: self
                 .applied_catalog
                 .as_ref()?
                 .get_consumer_node(spec.consumer),
-            stream_epoch: Default::default(),
-            is_streaming: false,
+            stream_epoch: streams.map(Streams::get_epoch).unwrap_or_default(),
+            is_streaming: streams.is_some_and(Streams::is_leased),
         })
     }
 

@@ -38,7 +38,7 @@ impl Replica {
     }
 
     /// Returns whether the quiescent replica has been idle for `delay`, and would lose nothing in a
-    /// restart but streams whose sessions watch its shard.
+    /// restart but its streams.
     pub(super) fn may_hibernate(&self, context: &Context, delay: Duration) -> bool {
         let segment_lsn = self.spec.segment_size.round_down(self.acceptor.end_lsn);
         self.is_idle(context.now, delay)
@@ -49,14 +49,13 @@ impl Replica {
             && self.spec.membership.replacement.is_none()
             && self.find_due_state_transfer(context).is_none()
             && context.disk.is_durable(self.log.get_last_batch())
-            && !self.has_unwatched_stream(context)
+            && !self.streams.is_behind(self.acceptor.commit_lsn)
     }
 
-    /// Returns whether the quiescent replica stays awake for a stream or a hold, which its peers may
+    /// Returns whether the quiescent replica stays awake for a hold, which its peers may
     /// lack, and has not told them for half of `delay`.
     pub(super) fn is_use_notice_due(&self, context: &Context, delay: Duration) -> bool {
-        self.is_idle(context.now, delay / 2)
-            && (self.is_trim_held || self.has_unwatched_stream(context))
+        self.is_idle(context.now, delay / 2) && self.is_trim_held
     }
 
     /// Keeps the peers awake too. Otherwise each of their comparisons would wake them.
@@ -76,11 +75,6 @@ impl Replica {
         }
     }
 
-    fn has_unwatched_stream(&self, context: &Context) -> bool {
-        let mut sessions = self.streams.iter_sessions();
-        sessions.any(|session| !context.watches.is_watching(session, self.spec.consumer))
-    }
-
     /// Returns whether the disk holds the replica, and otherwise adds it to the open batch.
     pub(super) fn ensure_stored(&mut self, context: &mut Context) -> bool {
         let is_stored = self.log.is_stored();
@@ -98,6 +92,7 @@ impl Replica {
             hibernation_generation: Some(context.incarnation.generation),
             ..self.build_metadata(context.format_level)
         };
+        self.streams.hibernate_streams(context, &self.spec);
         self.release_resources(context, &Refusal::Hibernating);
         let observations = &mut context.observations;
         observations.track_timeline(context.now, self.spec.id, None);
@@ -116,7 +111,10 @@ impl Replica {
         let mut replica = Self::restore(context, index, metadata, Some(idle.stored_range));
         replica.last_writer_time = idle.last_writer_time;
         replica.activity = Activity::Woken(context.now);
-        replica.streams.expire_epoch();
+        match context.parked_streams.remove(&replica.spec.id) {
+            Some(streams) => replica.streams = streams,
+            None => replica.streams.expire_epoch(),
+        }
         let observations = &mut context.observations;
         observations.track_timeline(context.now, replica.spec.id, Some(&replica.spec));
         // Otherwise a restart would return it to the group, whose later comparisons have omitted it.

@@ -1,5 +1,6 @@
 //! Streams to consumers, and reads.
 
+pub(crate) mod parked;
 pub(crate) mod read_ahead;
 pub(crate) mod read_queue;
 pub(crate) mod reads;

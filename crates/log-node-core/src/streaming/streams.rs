@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
+use walbroker_catalog::TimelineSpec;
 use walbroker_core::flow::TokenBucket;
 use walbroker_core::protocol::{
     Refusal, ReplyBody, RequestTag, STREAM_WINDOW_BYTES, StreamData, Subscribe,
@@ -247,7 +248,7 @@ impl Streams {
         }
     }
 
-    pub(super) fn close_stream(
+    pub(crate) fn close_stream(
         &mut self,
         context: &mut Context,
         timeline: TimelineId,
@@ -292,6 +293,34 @@ impl Streams {
         if self.epoch_holder == EpochHolder::Session(session) {
             self.epoch_holder = EpochHolder::Absent { since: context.now };
         }
+    }
+
+    pub(super) fn close_sessions(
+        &mut self,
+        context: &mut Context,
+        timeline: TimelineId,
+        sessions: &FxHashSet<SessionId>,
+    ) {
+        while let Some(session) = self.find_session(sessions) {
+            self.close_session(context, timeline, session);
+        }
+    }
+
+    /// Ends the streams whose sessions watch the shard of `spec`, and parks the others.
+    pub(crate) fn hibernate_streams(&mut self, context: &mut Context, spec: &TimelineSpec) {
+        for session in SmallVec::<[_; 2]>::from_iter(self.iter_sessions()) {
+            if context.watches.is_watching(session, spec.consumer)
+                && let Some(stream) =
+                    self.remove_stream(context, spec.id, |stream| stream.session == session)
+            {
+                stream.send_refusal(context, spec.id, Refusal::Hibernating);
+            }
+        }
+        if !self.is_leased() {
+            self.expire_epoch();
+        }
+        let empty = Self::new(context.now, self.epoch.claim);
+        context.park_streams(spec.id, std::mem::replace(self, empty));
     }
 
     /// Ends every stream with `refusal`.

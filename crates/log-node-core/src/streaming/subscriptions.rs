@@ -126,9 +126,7 @@ impl Replica {
         context: &mut Context,
         sessions: &FxHashSet<SessionId>,
     ) {
-        while let Some(session) = self.streams.find_session(sessions) {
-            self.end_session_stream(context, session);
-        }
+        self.streams.close_sessions(context, self.spec.id, sessions);
     }
 
     pub(crate) fn get_stream_count(&self) -> usize {

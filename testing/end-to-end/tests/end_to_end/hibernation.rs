@@ -2,9 +2,10 @@
 
 use futures::future::join_all;
 use tempfile::TempDir;
+use tokio::task::JoinSet;
 use walbroker_catalog::{ConsumerSpec, TimelineRequest};
 use walbroker_client::Client;
-use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_core::{Lsn, NodeId, Term, TimelineId};
 use walbroker_harness::store_service::{FaultRule, StoreFault, StoreService, StoreServiceSettings};
 use walbroker_local_cluster::NodeName;
 use walbroker_page_core::Record;
@@ -281,4 +282,61 @@ async fn trusted_disks_serve_after_a_reboot_beside_a_dead_node_and_without_the_s
         fixture.start_node(node).await;
     }
     fixture.verify_replicas(&NODES).await;
+}
+
+#[tokio::test]
+async fn subscription_and_external_consumer_let_replicas_hibernate_and_then_get_each_record() {
+    let mut fixture = IdleCluster::start().await;
+    let (client, consumer_id) = (fixture.client.clone(), NodeId(5000));
+    let (timeline, log) = fixture.logs[0].clone();
+    let change = [
+        "timeline",
+        "set-consumer",
+        &timeline.to_string(),
+        "--external-consumer=5000",
+    ];
+    fixture.cluster.run_command(&change).await;
+    let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
+    let spec = catalog.get_timeline(timeline).unwrap();
+    let brokers = [fixture
+        .cluster
+        .get_node(NodeName::Broker(1))
+        .address
+        .to_string()];
+    let mut consumer = client.create_consumer(&brokers, consumer_id, 1).unwrap();
+    consumer.add_timeline(&spec, 1, Lsn(0), Term(0));
+    let (sender, mut consumed_lsns) = tokio::sync::watch::channel(Lsn(0));
+    let _task = JoinSet::from_iter([async move {
+        loop {
+            for chunk in consumer.next_batch().await.chunks {
+                let lsn = chunk.lsn + chunk.data.len() as u64;
+                consumer.report_durable(timeline, lsn);
+                sender.send_replace(lsn);
+            }
+        }
+    }]);
+    let start_lsn = Lsn(log.len() as u64);
+    consumed_lsns
+        .wait_for(|&lsn| lsn == start_lsn)
+        .await
+        .unwrap();
+    let mut subscription = client
+        .get_reader()
+        .subscribe(timeline, start_lsn)
+        .await
+        .unwrap();
+    for _ in 0..2 {
+        let offset = fixture.logs[0].1.len();
+        fixture.append_records().await;
+        let log = &fixture.logs[0].1;
+        assert_eq!(
+            subscription.next_chunk().await.unwrap().unwrap(),
+            log[offset..]
+        );
+        consumed_lsns
+            .wait_for(|lsn| lsn.0 == log.len() as u64)
+            .await
+            .unwrap();
+        fixture.wait_for_hibernation(&NODES).await;
+    }
 }

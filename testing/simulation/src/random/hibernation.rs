@@ -28,10 +28,8 @@ impl RandomRun {
         world.settings.has_hibernation() && !phase.is_multiple_of(PHASE_COUNT)
     }
 
-    /// A subscriber's streams keep a replica awake.
-    pub(super) fn check_hibernation(&mut self, has_subscriber: bool) {
-        let settings = &self.simulation.world.settings;
-        if settings.has_hibernation() && !has_subscriber {
+    pub(super) fn check_hibernation(&mut self) {
+        if self.simulation.world.settings.has_hibernation() {
             self.simulation.check_hibernation();
             self.simulation
                 .world

@@ -129,7 +129,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     if has_retention {
         run.simulation.check_retention();
     }
-    run.check_hibernation(SUBSCRIBER_SEEDS.contains(&seed));
+    run.check_hibernation();
     let mut world = run.simulation.world;
     for (branch, count) in take_branch_counts() {
         world.coverage.add_count(&format!("branch.{branch}"), count);

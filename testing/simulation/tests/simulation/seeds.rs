@@ -142,6 +142,7 @@ fn every_kind_of_seed_passes_with_hibernation() {
         "branch.hibernating_replica_archived",
         "branch.hibernating_replica_offloaded",
         "branch.group_taken_over",
+        "branch.streams_parked",
         "branch.group_verified",
         "branch.unverified_replica_woke",
         "hibernation.checked",

@@ -24,10 +24,10 @@ pub(crate) use self::record::IdleReplica;
 pub(crate) use self::table::HibernationTable;
 use super::catalog::MAX_CHANGES_PER_TICK;
 use super::metadata::encode_metadata;
-use crate::LogNode;
 use crate::authorization::is_visible;
 use crate::replica::Replica;
 use crate::replica_table::Slice;
+use crate::{LogNode, SessionId};
 
 impl LogNode {
     /// Returns the progress of the replica of `timeline` if it hibernates, and so publishes none.
@@ -62,6 +62,7 @@ impl LogNode {
     /// Wakes the replica that `body` is for, and returns whether the request still needs handling.
     pub(crate) fn wake_for_request(
         &mut self,
+        session: SessionId,
         role: SessionRole,
         timeline: TimelineId,
         body: &RequestBody,
@@ -72,8 +73,11 @@ impl LogNode {
         if !is_visible(&record.decode_metadata().spec, role) {
             return true;
         }
-        // Its stream has ended with the hibernation.
-        if matches!(body, RequestBody::Unsubscribe(_)) {
+        if let RequestBody::Unsubscribe(epoch) = *body {
+            self.context
+                .update_parked_streams(timeline, |streams, context| {
+                    streams.close_stream(context, timeline, session, epoch)
+                });
             return false;
         }
         self.wake_replica(timeline);
