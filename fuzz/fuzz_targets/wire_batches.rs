@@ -7,7 +7,7 @@ use prost::Message;
 use walbroker_broker_core::{BrokerMessage, ClientMessage, Participant};
 use walbroker_core::protocol::{Hello, Request, Response};
 use walbroker_proto::log::{
-    BatchItem, Convert, FrameItem, decode_frames, encode_frames, encode_packed_frames,
+    BatchItem, Convert, FrameEncoding, FrameItem, decode_frames, encode_frames, encode_frames_as,
 };
 use walbroker_proto::v1;
 
@@ -28,7 +28,8 @@ fn check_frames<T: FrameItem + Clone + Debug + PartialEq>(data: &[u8]) {
     decode_frames(&mut encode_frames(items.clone()), &mut decoded).unwrap();
     assert_eq!(items, decoded);
     decoded.clear();
-    decode_frames(&mut encode_packed_frames(items.clone()), &mut decoded).unwrap();
+    let mut frames = encode_frames_as(items.clone(), FrameEncoding::Compressed);
+    decode_frames(&mut frames, &mut decoded).unwrap();
     assert_eq!(items, decoded);
 }
 

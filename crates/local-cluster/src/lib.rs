@@ -254,7 +254,7 @@ impl LocalCluster {
             .transpose()?;
         Ok(TransportSettings {
             tls_directory,
-            allow_insecure: false,
+            ..TransportSettings::default()
         })
     }
 

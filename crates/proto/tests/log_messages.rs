@@ -12,10 +12,16 @@ use walbroker_core::protocol::*;
 use walbroker_core::rules::{Digest, Exclusion, GroupStatus};
 use walbroker_core::*;
 use walbroker_proto::log::{
-    BatchItem, Convert, FrameItem, MAX_MESSAGE_BYTES, MalformedMessage, decode_frames,
-    encode_frames, encode_packed_frames, take_batch,
+    BatchItem, Convert, FrameEncoding, FrameItem, MAX_MESSAGE_BYTES, MalformedMessage,
+    decode_frames, encode_frames, encode_frames_as, take_batch,
 };
 use walbroker_proto::v1;
+
+const ENCODINGS: [FrameEncoding; 3] = [
+    FrameEncoding::Fixed,
+    FrameEncoding::Packed,
+    FrameEncoding::Compressed,
+];
 
 /// Fills one message of every kind from the same few numbers.
 #[derive(Debug)]
@@ -469,10 +475,7 @@ impl TestItem for Response {}
 
 /// The frames arrive in parts of `part_bytes`, as TCP may deliver them.
 fn assert_frames_round_trip<T: TestItem>(items: &[T], part_bytes: usize) {
-    for frames in [
-        encode_frames(items.to_vec()),
-        encode_packed_frames(items.to_vec()),
-    ] {
+    for frames in ENCODINGS.map(|encoding| encode_frames_as(items.to_vec(), encoding)) {
         let (mut input, mut decoded) = (Vec::new(), Vec::<T>::new());
         for part in frames.chunks(part_bytes) {
             input.extend(part);
@@ -510,10 +513,7 @@ fn decode_corrupted<T: TestItem>(items: Vec<T>, edits: &[(usize, u8)]) {
         encoded
     };
     for item in items {
-        for frames in [
-            encode_frames([item.clone()]),
-            encode_packed_frames([item.clone()]),
-        ] {
+        for frames in ENCODINGS.map(|encoding| encode_frames_as([item.clone()], encoding)) {
             let mut decoded = Vec::<T>::new();
             _ = decode_frames(&mut corrupt_bytes(frames), &mut decoded);
             assert_round_trip(decoded);
@@ -678,8 +678,40 @@ fn packed_frames_halve_the_header_of_an_append_and_stay_small() {
     };
     let appends = vec![append; 1000];
     assert_eq!(encode_frames(appends.clone()).len(), 1000 * (53 + 160));
-    let frames = encode_packed_frames(appends.clone());
+    let frames = encode_frames_as(appends.clone(), FrameEncoding::Packed);
     assert_eq!(frames.len() / 1000, 28 + 160);
     assert!(u32::from_le_bytes(*frames.first_chunk().unwrap()) < 5000);
     assert_frames_round_trip(&appends, 1400);
+}
+
+#[test]
+fn compression_shrinks_repetitive_appends_and_refuses_a_large_expansion() {
+    let build_append = |data: Vec<u8>| Request {
+        timeline: TimelineId::from(1),
+        body: RequestBody::Append(Append {
+            membership_version: MembershipVersion(1),
+            term: Term(1),
+            lsn: Lsn(0),
+            commit_lsn: Lsn(0),
+            data: data.into(),
+        }),
+    };
+    let build_text = |count| {
+        Vec::from_iter(
+            (0..count).flat_map(|index| format!("account {index} has changed;").into_bytes()),
+        )
+    };
+    let appends = [10, 20, 300, 5, 20_000].map(|count| build_append(build_text(count)));
+    let [_, packed, compressed] =
+        ENCODINGS.map(|encoding| encode_frames_as(appends.clone(), encoding));
+    assert!(compressed.len() < packed.len() / 3);
+    assert_frames_round_trip(&appends, 1400);
+    assert_frames_round_trip(&[build_append(vec![0; MAX_CHUNK_BYTES])], 1400);
+
+    let mut frame = vec![6, 0, 0, 0, 6, 0, 0, 1, 0, 0];
+    let error = decode_frames::<Request>(&mut frame, &mut Vec::new()).unwrap_err();
+    assert!(
+        error.message().contains("65536 bytes, expected at most 80"),
+        "{error}"
+    );
 }

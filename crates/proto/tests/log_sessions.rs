@@ -109,7 +109,7 @@ fn create_transport(directory: &Path, identity: Identity) -> Transport {
     let tls_directory = Some(authority.issue_certificate(identity, VALIDITY).unwrap());
     Transport::new(&TransportSettings {
         tls_directory,
-        allow_insecure: false,
+        ..TransportSettings::default()
     })
     .unwrap()
 }
@@ -353,7 +353,7 @@ async fn server_refuses_plaintext_and_another_authority() {
     .unwrap();
     let foreign = Transport::new(&TransportSettings {
         tls_directory: Some(tls_directory),
-        allow_insecure: false,
+        ..TransportSettings::default()
     })
     .unwrap();
     for transport in [foreign, Transport::default()] {

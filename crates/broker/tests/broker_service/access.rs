@@ -25,7 +25,7 @@ fn start_tls_broker() -> (TestBroker, impl Fn(Identity) -> Transport) {
         );
         Transport::new(&TransportSettings {
             tls_directory,
-            allow_insecure: false,
+            ..TransportSettings::default()
         })
         .unwrap()
     };

@@ -203,7 +203,11 @@ impl Link<'_> {
         };
         let server = Identity::LogNode(self.node);
         match open_framed_session(transport, self.address, hello).await {
-            Ok((socket, response)) => {
+            Ok((mut socket, response)) => {
+                let catalog = catalog.borrow();
+                let spec = catalog.get_node(self.node);
+                socket.compresses_frames =
+                    spec.is_some_and(|spec| transport.is_compressed(&spec.rack));
                 return Ok((Connection::Framed(socket), None, vec![response]));
             }
             Err(OpenError::Unsupported) => {}

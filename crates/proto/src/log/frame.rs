@@ -16,6 +16,7 @@ use walbroker_core::protocol::{
 use walbroker_core::{Lsn, MembershipVersion, StreamEpoch, Term, TimelineId};
 
 use super::batch::TARGET_BATCH_BYTES;
+use super::compression::{compress_body, decompress_body};
 use super::session_memory::UNCHARGED_BYTES;
 use super::{Convert, MAX_MESSAGE_BYTES};
 use crate::v1;
@@ -32,8 +33,9 @@ const APPEND_KIND: u8 = 2;
 const FLUSHED_KIND: u8 = 3;
 const DATA_KIND: u8 = 4;
 const PACKED_KIND: u8 = 5;
+const COMPRESSED_KIND: u8 = 6;
 
-/// A packed frame ends after this size. With its last message it stays within the input that a
+/// A packed frame ends after this size. Unless it is for compression, it then stays within the input that a
 /// session may buffer without a reservation.
 const PACKED_FRAME_BYTES: usize = 4 << 10;
 const _: () = assert!(PACKED_FRAME_BYTES + MIN_SHARED_BYTES + MAX_HEADER_BYTES < UNCHARGED_BYTES);
@@ -44,12 +46,24 @@ const TYPICAL_MESSAGE_BYTES: usize = 256;
 /// The kind, the timeline and six varints.
 const MAX_HEADER_BYTES: usize = 1 + 16 + 6 * 10;
 
+/// How a sender encodes the three frequent messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FrameEncoding {
+    /// A frame for each, which every receiver accepts.
+    #[default]
+    Fixed,
+    /// Small ones share packed frames.
+    Packed,
+    /// All go into packed frames, each of which is compressed if that makes it smaller.
+    Compressed,
+}
+
 /// Encoded frames that the socket has not accepted yet.
 #[derive(Debug, Default)]
 pub struct FrameWriter {
     pub(super) chunks: VecDeque<Bytes>,
     buffer: BytesMut,
-    is_packing: bool,
+    encoding: FrameEncoding,
     /// The offset in `buffer` of the packed frame whose length is not yet written.
     packed_offset: Option<usize>,
 }
@@ -61,9 +75,9 @@ impl FrameWriter {
         &mut self,
         items: impl Iterator<Item = T>,
         byte_count: usize,
-        is_packing: bool,
+        encoding: FrameEncoding,
     ) {
-        self.is_packing = is_packing;
+        self.encoding = encoding;
         self.buffer.reserve(byte_count.min(TARGET_BATCH_BYTES));
         items.for_each(|item| item.encode_frame(self));
         self.split_chunk();
@@ -82,6 +96,14 @@ impl FrameWriter {
 
     fn end_packed_frame(&mut self) {
         if let Some(offset) = self.packed_offset.take() {
+            let body_offset = offset + LENGTH_BYTES + 1;
+            if self.encoding == FrameEncoding::Compressed
+                && let Some(compressed) = compress_body(&self.buffer[body_offset..])
+            {
+                self.buffer.truncate(body_offset - 1);
+                self.buffer.put_u8(COMPRESSED_KIND);
+                self.buffer.extend_from_slice(&compressed);
+            }
             let length = (self.buffer.len() - offset - LENGTH_BYTES) as u32;
             self.buffer[offset..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
         }
@@ -114,7 +136,12 @@ impl FrameWriter {
         data: Bytes,
     ) {
         let id = [timeline.high, timeline.low].map(u64::to_le_bytes);
-        if self.is_packing && data.len() < MIN_SHARED_BYTES {
+        let is_packed = match self.encoding {
+            FrameEncoding::Fixed => false,
+            FrameEncoding::Packed => data.len() < MIN_SHARED_BYTES,
+            FrameEncoding::Compressed => true,
+        };
+        if is_packed {
             return self.write_packed(kind, id.as_flattened(), fields, &data);
         }
         self.start_frame(kind, 8 * (2 + COUNT) + data.len());
@@ -142,7 +169,7 @@ impl FrameWriter {
             .is_none_or(|start| offset - start >= PACKED_FRAME_BYTES)
         {
             self.start_frame(PACKED_KIND, 0);
-            self.packed_offset = Some(offset);
+            self.packed_offset = Some(self.buffer.len() - LENGTH_BYTES - 1);
         }
         let mut header = [0; MAX_HEADER_BYTES];
         let mut remainder = &mut header[..];
@@ -368,17 +395,16 @@ impl FrameItem for Response {
 
 /// Returns the frames of `items` as one buffer.
 pub fn encode_frames<T: FrameItem>(items: impl IntoIterator<Item = T>) -> Vec<u8> {
-    encode_items(items, false)
+    encode_frames_as(items, FrameEncoding::Fixed)
 }
 
-/// Like [`encode_frames`], for a receiver that accepts packed frames.
-pub fn encode_packed_frames<T: FrameItem>(items: impl IntoIterator<Item = T>) -> Vec<u8> {
-    encode_items(items, true)
-}
-
-fn encode_items<T: FrameItem>(items: impl IntoIterator<Item = T>, is_packing: bool) -> Vec<u8> {
+/// Like [`encode_frames`], in any `encoding`.
+pub fn encode_frames_as<T: FrameItem>(
+    items: impl IntoIterator<Item = T>,
+    encoding: FrameEncoding,
+) -> Vec<u8> {
     let mut writer = FrameWriter::default();
-    writer.write_items(items.into_iter(), 0, is_packing);
+    writer.write_items(items.into_iter(), 0, encoding);
     writer.chunks.make_contiguous().concat()
 }
 
@@ -396,14 +422,22 @@ pub(super) fn read_frame_size(input: &[u8]) -> Result<Option<usize>, Status> {
 
 /// Moves the complete frames of `input` to `items`, up to the first invalid frame or status frame.
 pub fn decode_frames<T: FrameItem>(input: &mut Vec<u8>, items: &mut Vec<T>) -> Result<(), Status> {
-    decode_input(input, items, &mut false)
+    decode_input(input, items, &mut InputSummary::default())
 }
 
-/// Like [`decode_frames`], and sets `has_packed_frame` if there is one.
+/// What [`decode_input`] has seen beside the messages.
+#[derive(Default)]
+pub(super) struct InputSummary {
+    pub(super) has_packed_frame: bool,
+    /// The bytes that decompression has added.
+    pub(super) expansion_bytes: usize,
+}
+
+/// Like [`decode_frames`], and adds to `summary`.
 pub(super) fn decode_input<T: FrameItem>(
     input: &mut Vec<u8>,
     items: &mut Vec<T>,
-    has_packed_frame: &mut bool,
+    summary: &mut InputSummary,
 ) -> Result<(), Status> {
     let (mut end, mut frame_count) = (0, 0);
     let result = loop {
@@ -427,8 +461,14 @@ pub(super) fn decode_input<T: FrameItem>(
             body: &frames[LENGTH_BYTES + 1..size],
             buffer: &buffer,
         };
+        let body;
+        if frame.kind == COMPRESSED_KIND {
+            body = decompress_body(frame.body).map_err(build_frame_error)?;
+            (frame.is_packed, frame.body, frame.buffer) = (true, &body, &body);
+            summary.expansion_bytes += body.len().saturating_sub(size);
+        }
         if frame.is_packed {
-            *has_packed_frame = true;
+            summary.has_packed_frame = true;
             while let Ok(kind) = frame.body.try_get_u8() {
                 frame.kind = kind;
                 items.push(T::decode_frame(&mut frame)?);

@@ -3,6 +3,7 @@
 
 mod batch;
 mod client;
+mod compression;
 mod convert;
 mod frame;
 mod opening;
@@ -17,7 +18,7 @@ mod socket_set;
 pub use batch::{BatchItem, MAX_MESSAGE_BYTES, take_batch};
 pub use client::{ResponseReceiver, open_session};
 pub use convert::{Convert, MalformedMessage};
-pub use frame::{FrameItem, decode_frames, encode_frames, encode_packed_frames};
+pub use frame::{FrameEncoding, FrameItem, decode_frames, encode_frames, encode_frames_as};
 pub use opening::{OpenError, open_framed_session};
 pub use queue::{BatchSender, SessionClosed};
 #[cfg(feature = "server")]

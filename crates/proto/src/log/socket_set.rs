@@ -16,7 +16,10 @@ use tonic::Status;
 use walbroker_core::flow::Reservation;
 
 use super::BatchItem;
-use super::frame::{FrameItem, FrameWriter, LENGTH_BYTES, decode_input, read_frame_size};
+use super::frame::{
+    FrameEncoding, FrameItem, FrameWriter, InputSummary, LENGTH_BYTES, decode_input,
+    read_frame_size,
+};
 use super::queue::ItemQueue;
 use super::session_memory::{BufferUsage, SessionUsage, UNCHARGED_BYTES};
 use crate::Socket;
@@ -52,7 +55,7 @@ impl<Output: BatchItem + FrameItem> Session<Output> {
                     self.is_write_blocked = !is_complete;
                     let encode = |items: Drain<'_, _>, size| {
                         self.writer
-                            .write_items(items, size, self.socket.accepts_packed_frames)
+                            .write_items(items, size, get_encoding(&self.socket))
                     };
                     if !is_complete || self.queue.take_batch(encode).is_none() {
                         return;
@@ -71,6 +74,7 @@ impl<Output: BatchItem + FrameItem> Session<Output> {
 #[derive(Debug)]
 pub struct Received<Input> {
     pub items: Vec<Input>,
+    /// After decompression.
     pub byte_count: usize,
     /// The caller must read the session again, now or after [`SocketSet::defer_session`].
     pub has_more: bool,
@@ -171,7 +175,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
             (self.small_writer).write_items(
                 items.drain(..),
                 UNCHARGED_BYTES,
-                session.socket.accepts_packed_frames,
+                get_encoding(&session.socket),
             );
             match session.socket.write_chunks(&mut self.small_writer.chunks) {
                 Ok(true) => return Ok(()),
@@ -255,9 +259,10 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         let scratch = &mut self.scratch[..max_bytes.min(READ_BYTES)];
         let read = session.socket.read_bytes(scratch, input, missing_bytes);
         let byte_count = input.len() - initial_bytes;
-        match decode_input(input, &mut items, &mut session.socket.accepts_packed_frames)
-            .and(read.map_err(convert_read_error))
-        {
+        let mut summary = InputSummary::default();
+        let result = decode_input(input, &mut items, &mut summary);
+        session.socket.accepts_packed_frames |= summary.has_packed_frame;
+        match result.and(read.map_err(convert_read_error)) {
             // A write has failed, and the peer has sent no cause.
             Ok(false) if session.is_closing && byte_count == 0 => {
                 session.failure = Some(Status::unavailable("the connection failed"))
@@ -280,7 +285,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         Ok(Received {
             items,
             has_slow_frame,
-            byte_count,
+            byte_count: byte_count + summary.expansion_bytes,
             has_more: session.is_ready,
         })
     }
@@ -359,5 +364,13 @@ fn convert_read_error(error: io::Error) -> Status {
     match error.kind() {
         ErrorKind::UnexpectedEof => Status::unavailable("the peer ended the session"),
         _ => Status::unavailable(format!("the connection failed: {error}")),
+    }
+}
+
+fn get_encoding(socket: &Socket) -> FrameEncoding {
+    match (socket.accepts_packed_frames, socket.compresses_frames) {
+        (false, _) => FrameEncoding::Fixed,
+        (true, false) => FrameEncoding::Packed,
+        (true, true) => FrameEncoding::Compressed,
     }
 }

@@ -37,6 +37,7 @@ use std::{fmt, io, iter};
 
 use serde::{Deserialize, Serialize};
 use tonic::transport::{Channel, Endpoint, Uri};
+use walbroker_core::RackKey;
 use walbroker_core::flow::{MemoryBudget, MemoryOwner};
 
 #[cfg(feature = "server")]
@@ -89,6 +90,16 @@ pub struct TransportSettings {
     /// Allows listening beyond loopback without TLS: anyone who reaches the port gets full access
     #[cfg_attr(feature = "clap", arg(long, env = "WALBROKER_ALLOW_INSECURE"))]
     pub allow_insecure: bool,
+
+    /// Compresses the appends to log nodes outside this rack, which should be the writer's own
+    // It halves PostgreSQL's WAL for about 1.5 µs per KB and copy, so it pays where traffic between zones
+    // is billed. It is off because a gateway's frames mix tenants, whose sizes then depend on each
+    // other's bytes. See journal/zones.md.
+    #[cfg_attr(
+        feature = "clap",
+        arg(long, env = "WALBROKER_COMPRESS_OUTSIDE_RACK", value_name = "RACK")
+    )]
+    pub compress_outside_rack: Option<String>,
 }
 
 /// Why a [`Transport`] could not be created, connect or serve.
@@ -147,6 +158,7 @@ pub struct Transport {
     #[cfg(feature = "server")]
     saved_revocations: Arc<parking_lot::Mutex<revocation_exchange::SavedRevocations>>,
     allow_insecure: bool,
+    uncompressed_rack: Option<Arc<RackKey>>,
     memory: MemoryQueue,
     pub(crate) tenant_connections: Arc<tenant_connections::TenantConnections>,
 }
@@ -185,8 +197,20 @@ impl Transport {
             revocations: revocations.into(),
             credentials: credentials.map(Arc::new),
             allow_insecure: settings.allow_insecure,
+            uncompressed_rack: settings
+                .compress_outside_rack
+                .as_deref()
+                .map(RackKey::new)
+                .map(Arc::new),
             ..Self::default()
         })
+    }
+
+    /// Returns whether requests to a log node in `rack` are compressed.
+    pub fn is_compressed(&self, rack: &str) -> bool {
+        self.uncompressed_rack
+            .as_ref()
+            .is_some_and(|own_rack| **own_rack != RackKey::new(rack))
     }
 
     /// Returns the budget on which all services of this process draw for their clients.

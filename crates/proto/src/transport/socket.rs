@@ -20,6 +20,8 @@ pub struct Socket {
     check: Option<PeerCheck>,
     /// Whether the peer has said so in its hello, or has sent a packed frame itself.
     pub(crate) accepts_packed_frames: bool,
+    /// Whether a client compresses its requests, once the log node has shown that it accepts that.
+    pub compresses_frames: bool,
     /// Present in a server.
     pub(crate) permit: Option<ConnectionPermit>,
 }
@@ -45,6 +47,7 @@ impl Socket {
             tls,
             check,
             accepts_packed_frames: false,
+            compresses_frames: false,
             permit: None,
         })
     }

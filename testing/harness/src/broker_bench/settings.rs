@@ -118,6 +118,7 @@ impl BrokerBenchSettings {
         TransportSettings {
             tls_directory: (self.certificates.as_ref()).map(|root| root.join(identity.to_string())),
             allow_insecure: false,
+            compress_outside_rack: None,
         }
     }
 }

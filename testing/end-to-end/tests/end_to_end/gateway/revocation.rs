@@ -24,7 +24,7 @@ fn get_tls_directory(cluster: &TestCluster, name: impl ToString) -> PathBuf {
 fn get_transport_settings(cluster: &TestCluster, identity: Identity) -> TransportSettings {
     TransportSettings {
         tls_directory: Some(get_tls_directory(cluster, identity)),
-        allow_insecure: false,
+        ..TransportSettings::default()
     }
 }
 
