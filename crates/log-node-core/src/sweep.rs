@@ -205,6 +205,7 @@ impl LogNode {
             self.replicas
                 .iter_replicas()
                 .map(Replica::get_stream_count)
+                .chain(self.context.iter_parked_stream_counts())
                 .sum::<usize>()
         );
         self.update_statistics();

@@ -23,6 +23,12 @@ impl Context {
         }
     }
 
+    pub(crate) fn iter_parked_stream_counts(&self) -> impl Iterator<Item = usize> {
+        self.parked_streams
+            .values()
+            .map(Streams::count_consumer_streams)
+    }
+
     /// Applies `update` if `timeline` has parked streams.
     pub(crate) fn update_parked_streams(
         &mut self,

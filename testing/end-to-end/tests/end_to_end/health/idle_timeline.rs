@@ -128,6 +128,8 @@ async fn idle_timeline_without_a_quorum_or_without_disks_is_critical() {
         .get_node_mut(LOG_NODES[2])
         .kill_process()
         .unwrap();
+    let first_node = fixture.cluster.get_node_mut(LOG_NODES[0]);
+    first_node.arguments.push("--replace-generation=1".into());
     for name in LOG_NODES {
         fixture.cluster.get_node_mut(name).wipe_disk().unwrap();
         fixture.cluster.start_node(name).await.unwrap();
