@@ -288,14 +288,17 @@ async fn trusted_disks_serve_after_a_reboot_beside_a_dead_node_and_without_the_s
 async fn subscription_and_external_consumer_let_replicas_hibernate_and_then_get_each_record() {
     let mut fixture = IdleCluster::start().await;
     let (client, consumer_id) = (fixture.client.clone(), NodeId(5000));
-    let (timeline, log) = fixture.logs[0].clone();
-    let change = [
-        "timeline",
-        "set-consumer",
-        &timeline.to_string(),
-        "--external-consumer=5000",
-    ];
-    fixture.cluster.run_command(&change).await;
+    let timeline = TimelineId::from(TIMELINE_COUNT + 1);
+    let request = TimelineRequest {
+        consumer: Some(walbroker_catalog::ConsumerSpec::External(consumer_id)),
+        ..TimelineRequest::new(timeline)
+    };
+    client
+        .get_catalog_client()
+        .create_timelines(&[request])
+        .await
+        .unwrap();
+    fixture.logs = vec![(timeline, Vec::new())];
     let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
     let spec = catalog.get_timeline(timeline).unwrap();
     let brokers = [fixture
@@ -315,17 +318,12 @@ async fn subscription_and_external_consumer_let_replicas_hibernate_and_then_get_
             }
         }
     }]);
-    let start_lsn = Lsn(log.len() as u64);
-    consumed_lsns
-        .wait_for(|&lsn| lsn == start_lsn)
-        .await
-        .unwrap();
     let mut subscription = client
         .get_reader()
-        .subscribe(timeline, start_lsn)
+        .subscribe(timeline, Lsn(0))
         .await
         .unwrap();
-    for _ in 0..2 {
+    for _ in 0..3 {
         let offset = fixture.logs[0].1.len();
         fixture.append_records().await;
         let log = &fixture.logs[0].1;
@@ -337,6 +335,11 @@ async fn subscription_and_external_consumer_let_replicas_hibernate_and_then_get_
             .wait_for(|lsn| lsn.0 == log.len() as u64)
             .await
             .unwrap();
-        fixture.wait_for_hibernation(&NODES).await;
+        for node in NODES {
+            wait_until("no replica is awake", async || {
+                fixture.fetch_gauge(node, "awake_replicas").await == Some(0)
+            })
+            .await;
+        }
     }
 }
