@@ -307,7 +307,7 @@ async fn subscription_and_external_consumer_let_replicas_hibernate_and_then_get_
         .address
         .to_string()];
     let mut consumer = client.create_consumer(&brokers, consumer_id, 1).unwrap();
-    consumer.add_timeline(&spec, 1, Lsn(0), Term(0));
+    consumer.add_timeline(spec, 1, Lsn(0), Term(0));
     let (sender, mut consumed_lsns) = tokio::sync::watch::channel(Lsn(0));
     let _task = JoinSet::from_iter([async move {
         loop {
