@@ -155,6 +155,7 @@ impl LogNode {
         self.replicas.update_each(&batch.replicas, |replica| {
             replica.handle_synced(&mut self.context)
         });
+        self.continue_catalog_change();
     }
 
     /// Returns the next responses to send.

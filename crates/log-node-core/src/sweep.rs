@@ -44,6 +44,7 @@ impl LogNode {
         // Outputs would accumulate behind the stalled write.
         if !self.context.is_disk_stalled() {
             self.continue_catalog_change();
+            self.discard_moved_replicas();
             self.release_early_requests();
             self.probe_silent_writers(gap);
             self.maintain_replicas();

@@ -1,7 +1,7 @@
 //! Following the catalog: creating, moving and deleting replicas.
 //!
-//! A large change is applied over many ticks, so that it delays no commit. A request first applies
-//! the change of its own timeline, so no client or peer sees the difference.
+//! A large change is applied in parts, one per group commit, so that it delays no commit for long. A
+//! request first applies the change of its own timeline, so no client or peer sees the difference.
 
 use std::collections::BTreeSet;
 
@@ -15,8 +15,10 @@ use crate::LogNode;
 use crate::disk_queue::BatchNumber;
 use crate::replica::Replica;
 
-/// With the registrations and reports that they cause, these take about 10 ms.
+/// Limits a kind of bulk work. With the registrations and reports that they cause, these take about 10 ms.
 pub(crate) const MAX_CHANGES_PER_TICK: usize = 1024;
+/// The size of one part. It delays the commits of its write by about a millisecond.
+pub(crate) const MAX_CHANGES_PER_WRITE: usize = 128;
 
 /// The timelines whose replica, or its absence, may differ from the catalog.
 #[derive(Debug, Default)]
@@ -79,7 +81,7 @@ impl LogNode {
             self.apply_outdated_timelines(if is_atomic {
                 usize::MAX
             } else {
-                MAX_CHANGES_PER_TICK
+                MAX_CHANGES_PER_WRITE
             });
         }
         if previous.is_none_or(|previous| !previous.iter_shards().eq(catalog.iter_shards())) {
@@ -161,15 +163,17 @@ impl LogNode {
     /// Applies the next part of a large change, once the previous one is durable. The deletions of
     /// many parts would otherwise share one write with the commits.
     pub(crate) fn continue_catalog_change(&mut self) {
-        let is_durable = self
-            .context
-            .disk
-            .find_waiting_outputs(self.outdated.batch)
-            .is_none();
-        if is_durable && !self.outdated.timelines.is_empty() {
-            self.apply_outdated_timelines(MAX_CHANGES_PER_TICK);
+        if !self.outdated.timelines.is_empty() && self.context.disk.is_durable(self.outdated.batch)
+        {
+            // Even a part without effect needs a write, whose end starts the next.
+            self.context.save_metadata();
+            self.apply_outdated_timelines(MAX_CHANGES_PER_WRITE);
         }
-        if is_durable {
+    }
+
+    /// Deletes the replicas that have moved away, and whose segments have matched since.
+    pub(crate) fn discard_moved_replicas(&mut self) {
+        if self.context.disk.is_durable(self.outdated.batch) {
             for timeline in std::mem::take(&mut self.outdated.moved_timelines) {
                 self.apply_timeline(timeline);
             }
@@ -228,7 +232,7 @@ impl LogNode {
         if let (Some(record), Some(catalog)) =
             (self.hibernating.get_record(timeline), &self.applied_catalog)
         {
-            if catalog.get_timeline(timeline) == Some(record.decode_metadata().spec) {
+            if catalog.get_timeline(timeline) == Some(record.unpack_spec()) {
                 return;
             }
             self.wake_replica(timeline);

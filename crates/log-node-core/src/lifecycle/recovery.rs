@@ -6,7 +6,7 @@ use walbroker_core::rules::UnverifiedCause;
 use walbroker_core::storage::{DiskVerification, StoredState};
 use walbroker_core::{ClusterId, Instant, NodeId};
 
-use super::hibernation::IdleReplica;
+use super::hibernation::{IdleReplica, TableBuilder};
 use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata};
 use crate::context::Context;
 use crate::replica::Replica;
@@ -85,6 +85,7 @@ impl LogNode {
                 .chain([(identity.node, generation)]),
         );
         let mut truncated_timelines = Vec::new();
+        let mut builder = TableBuilder::with_capacity(stored.timelines.len());
         for stored in stored.timelines {
             let metadata = decode_metadata::<ReplicaMetadata>(&stored.metadata)?;
             let (context, stored_range) = (&mut node.context, stored.start_lsn..stored.end_lsn);
@@ -97,15 +98,14 @@ impl LogNode {
                     stored_range,
                     last_writer_time: now,
                 };
-                node.hibernating.restore_replica(context, &replica);
+                builder.add_replica(&replica);
             } else {
                 node.replicas.insert_replica(|index| {
                     Replica::restore(context, index, metadata, Some(stored_range))
                 });
             }
         }
-        node.hibernating
-            .restore_groups(&node.context, &metadata.groups);
+        node.hibernating = builder.build_table(&mut node.context, &metadata.groups);
         let unverified_cause = match verification {
             // A node's first disk has no predecessor whose promises it could lack.
             _ if generation.0 <= 1 => None,

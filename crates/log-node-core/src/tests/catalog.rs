@@ -6,10 +6,10 @@ use walbroker_core::protocol::{Refusal, Refused, ReplyBody, RequestBody, Session
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
 use super::fixture::*;
-use crate::lifecycle::catalog::MAX_CHANGES_PER_TICK;
+use crate::lifecycle::catalog::MAX_CHANGES_PER_WRITE;
 
 const NODE: NodeId = NODES[0];
-const TIMELINE_COUNT: usize = 3 * MAX_CHANGES_PER_TICK;
+const TIMELINE_COUNT: usize = 3 * MAX_CHANGES_PER_WRITE;
 
 /// Returns the new timelines in the order in which a node applies them.
 fn create_many_timelines(cluster: &mut Cluster) -> Vec<TimelineId> {
@@ -20,32 +20,42 @@ fn create_many_timelines(cluster: &mut Cluster) -> Vec<TimelineId> {
 }
 
 #[test]
-fn requests_see_a_large_change_before_the_ticks_have_applied_it() {
+fn requests_see_a_large_change_before_its_last_part_is_applied() {
     let mut cluster = Cluster::start();
     let timelines = create_many_timelines(&mut cluster);
     let last_timeline = timelines[TIMELINE_COUNT - 1];
+    cluster.held_syncs.insert(NODE);
     cluster.deliver_catalog(&[NODE]);
-    assert_eq!(cluster.get_replica_count(NODE), 1 + MAX_CHANGES_PER_TICK);
-    cluster.fetch_state(NODE, last_timeline);
-    assert_eq!(cluster.get_replica_count(NODE), 2 + MAX_CHANGES_PER_TICK);
     cluster.run_millis(100);
+    assert_eq!(cluster.get_replica_count(NODE), 1 + MAX_CHANGES_PER_WRITE);
+    let session = cluster.open_client(NODE);
+    cluster.send_timeline_request(session, last_timeline, RequestBody::GetState);
+    assert_eq!(cluster.get_replica_count(NODE), 2 + MAX_CHANGES_PER_WRITE);
+    cluster.held_syncs.clear();
+    cluster.deliver_messages();
+    assert!(matches!(
+        cluster.take_replies(session)[..],
+        [ReplyBody::State(_)]
+    ));
     assert_eq!(cluster.get_replica_count(NODE), 1 + TIMELINE_COUNT);
 
     let deletions = timelines.into_iter().map(Change::DeleteTimeline);
     cluster.catalog.apply_changes(deletions).unwrap();
+    cluster.held_syncs.insert(NODE);
     cluster.deliver_catalog(&[NODE]);
     assert_eq!(
         cluster.get_replica_count(NODE),
-        1 + 2 * MAX_CHANGES_PER_TICK
+        1 + 2 * MAX_CHANGES_PER_WRITE
     );
     let (session, refusal) = (cluster.open_client(NODE), Refusal::UnknownTimeline);
     let tag = build_vote(1).get_tag();
     cluster.send_timeline_request(session, last_timeline, build_vote(1));
+    cluster.held_syncs.clear();
+    cluster.deliver_messages();
     assert_eq!(
         cluster.take_replies(session),
         [ReplyBody::Refused(Refused { tag, refusal }.into())]
     );
-    cluster.run_millis(100);
     assert_eq!(cluster.get_replica_count(NODE), 1);
 }
 

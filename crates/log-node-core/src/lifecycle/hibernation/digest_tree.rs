@@ -44,7 +44,35 @@ fn get_child_index(key: u64, bit_count: u32) -> usize {
     (key << bit_count >> (u64::BITS - KeyRange::SPLIT_BIT_COUNT)) as usize
 }
 
+/// A record with its key and its digest.
+pub(super) type Entry = (u64, Slot, Digest);
+
 impl DigestTree {
+    /// Unlike single insertions, it reads no record and rarely misses the processor's caches.
+    pub(super) fn from_entries(mut entries: Vec<Entry>) -> Self {
+        entries.sort_unstable_by_key(|&(key, slot, _)| (key, slot));
+        Self::from_sorted_entries(&entries, 0)
+    }
+
+    fn from_sorted_entries(entries: &[Entry], bit_count: u32) -> Self {
+        let content = if entries.len() <= MAX_LISTED_DIGEST_COUNT || bit_count == u64::BITS {
+            Content::Leaf(entries.iter().map(|entry| entry.1).collect())
+        } else {
+            let find_start = |index| {
+                entries.partition_point(|entry| get_child_index(entry.0, bit_count) < index)
+            };
+            Content::Branch(Box::new(std::array::from_fn(|index| {
+                let part = &entries[find_start(index)..find_start(index + 1)];
+                Self::from_sorted_entries(part, bit_count + KeyRange::SPLIT_BIT_COUNT)
+            })))
+        };
+        Self {
+            digest: entries.iter().map(|entry| entry.2).sum(),
+            count: entries.len(),
+            content,
+        }
+    }
+
     pub(super) fn get_count(&self) -> usize {
         self.count
     }
@@ -242,6 +270,18 @@ mod tests {
             node
         }
 
+        fn rebuild_tree(&mut self) {
+            let records = &self.records;
+            let build_entry = |&slot| {
+                (
+                    records.compute_key(slot),
+                    slot,
+                    records.compute_digest(slot),
+                )
+            };
+            self.tree = DigestTree::from_entries(records.keys().map(build_entry).collect());
+        }
+
         fn set_end_lsn(&mut self, slot: Slot, end_lsn: Option<u64>) {
             let Self { records, tree } = self;
             if records.contains_key(&slot) {
@@ -279,12 +319,14 @@ mod tests {
         #[test]
         fn comparison_finds_exactly_the_unmatched_replicas(
             counts in prop::array::uniform2(prop_oneof![0..3u32, 60..70u32, 0..3000u32, Just(2000)]),
+            rebuilt_index in 0..2usize,
             changes in prop::collection::vec(
                 (0..2usize, prop_oneof![0..70u32, 0..2100u32], prop::option::of(0..2u64)),
                 0..40,
             ),
         ) {
             let mut nodes = counts.map(Node::new);
+            nodes[rebuilt_index].rebuild_tree();
             for (index, slot, end_lsn) in changes {
                 nodes[index].set_end_lsn(slot, end_lsn);
             }

@@ -86,22 +86,27 @@ pub(crate) struct Record {
     packed: Box<[u8]>,
 }
 
-/// Each `*_offset` is the distance of an LSN from `end_lsn`, which takes far fewer bytes.
+/// It comes first, so that it can be read alone.
 #[derive(Serialize, Deserialize)]
-struct PackedFields {
-    format_level: FormatLevel,
+struct PackedSpec {
     tenant: TenantId,
     segment_size: SegmentSize,
     start_lsn: Lsn,
     membership: Membership,
     first_uploader: NodeId,
     consumer: ConsumerSpec,
+}
+
+/// Each `*_offset` is the distance of an LSN from `end_lsn`, which takes far fewer bytes.
+#[derive(Serialize, Deserialize)]
+struct PackedFields {
+    format_level: FormatLevel,
     promise: TermPromise,
     /// `None` if it equals `promise`.
     writer_promise: Option<TermPromise>,
     opened_term: Term,
     /// The term and the LSN of each entry, less those of the previous one.
-    history_steps: SmallVec<[(u64, u64); 17]>,
+    history_steps: SmallVec<[(u64, u64); 2]>,
     end_lsn: Lsn,
     stored_offset: i64,
     commit_offset: i64,
@@ -148,14 +153,16 @@ impl Record {
             let (term, lsn) = std::mem::replace(previous, (entry.term.0, entry.lsn.0));
             Some((entry.term.0 - term, entry.lsn.0 - lsn))
         });
-        let fields = PackedFields {
-            format_level: *format_level,
+        let packed_spec = PackedSpec {
             tenant: spec.tenant,
             segment_size: spec.segment_size,
             start_lsn: spec.start_lsn,
             membership: spec.membership,
             first_uploader: spec.first_uploader,
             consumer: spec.consumer,
+        };
+        let fields = PackedFields {
+            format_level: *format_level,
             promise: acceptor.promise,
             writer_promise: Some(acceptor.writer_promise).filter(|&own| own != acceptor.promise),
             opened_term: acceptor.opened_term,
@@ -175,16 +182,38 @@ impl Record {
             hibernation_generation: *hibernation_generation,
             last_writer_millis: (replica.last_writer_time - Instant::ZERO).as_millis() as u64,
         };
-        let buffer = SmallVec::<[u8; INITIAL_CAPACITY_BYTES]>::new();
-        let packed = postcard::to_extend(&fields, buffer).expect("a record is serializable");
+        let buffer = Vec::with_capacity(INITIAL_CAPACITY_BYTES);
+        let packed =
+            postcard::to_extend(&(packed_spec, fields), buffer).expect("a record is serializable");
         Self {
             timeline: spec.id,
             packed: packed.as_slice().into(),
         }
     }
 
+    /// Returns the spec, and the bytes that follow it.
+    fn split_spec(&self) -> (TimelineSpec, &[u8]) {
+        let (packed, rest): (PackedSpec, _) =
+            postcard::take_from_bytes(&self.packed).expect("a record is valid");
+        let spec = TimelineSpec {
+            id: self.timeline,
+            tenant: packed.tenant,
+            segment_size: packed.segment_size,
+            start_lsn: packed.start_lsn,
+            membership: packed.membership,
+            first_uploader: packed.first_uploader,
+            consumer: packed.consumer,
+        };
+        (spec, rest)
+    }
+
+    pub(crate) fn unpack_spec(&self) -> TimelineSpec {
+        self.split_spec().0
+    }
+
     pub(crate) fn unpack(&self) -> IdleReplica {
-        let fields: PackedFields = postcard::from_bytes(&self.packed).expect("a record is valid");
+        let (spec, rest) = self.split_spec();
+        let fields: PackedFields = postcard::from_bytes(rest).expect("a record is valid");
         let end_lsn = fields.end_lsn;
         let to_lsn = |offset: i64| Lsn(end_lsn.0.wrapping_sub(offset.cast_unsigned()));
         let to_range = |(start, end)| to_lsn(start)..to_lsn(end);
@@ -197,15 +226,7 @@ impl Record {
         });
         let metadata = ReplicaMetadata {
             format_level: fields.format_level,
-            spec: TimelineSpec {
-                id: self.timeline,
-                tenant: fields.tenant,
-                segment_size: fields.segment_size,
-                start_lsn: fields.start_lsn,
-                membership: fields.membership,
-                first_uploader: fields.first_uploader,
-                consumer: fields.consumer,
-            },
+            spec,
             acceptor: Acceptor {
                 promise: fields.promise,
                 writer_promise: fields.writer_promise.unwrap_or(fields.promise),

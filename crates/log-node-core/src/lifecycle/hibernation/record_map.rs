@@ -13,11 +13,20 @@ use walbroker_core::rules::Digest;
 use super::digest_tree::{RecordSource, Slot};
 use super::record::{IdleReplica, Record};
 
+const INDEX_PART_COUNT: usize = 32;
+
+/// Returns the part of the index for `timeline`, from bits that no table uses, and its hash.
+fn hash_timeline(timeline: TimelineId) -> (usize, u64) {
+    let hash = FxBuildHasher.hash_one(timeline);
+    ((hash >> 32) as usize % INDEX_PART_COUNT, hash)
+}
+
 /// The index holds only slots, because a map with the ids as keys would take 39 bytes per record.
 #[derive(Debug, Default)]
 pub(super) struct RecordMap {
     records: Slab<Record>,
-    index: HashTable<Slot>,
+    /// Each part grows by itself, which keeps that pause near a millisecond.
+    index: [HashTable<Slot>; INDEX_PART_COUNT],
     /// The records that rely on an uploaded segment.
     trimmed_slots: FixedBitSet,
     retained_bytes: u64,
@@ -34,6 +43,16 @@ impl RecordSource for RecordMap {
 }
 
 impl RecordMap {
+    pub(super) fn with_capacity(count: usize) -> Self {
+        Self {
+            records: Slab::with_capacity(count),
+            index: std::array::from_fn(|_| {
+                HashTable::with_capacity(count / INDEX_PART_COUNT * 9 / 8)
+            }),
+            ..Self::default()
+        }
+    }
+
     pub(super) fn get_count(&self) -> usize {
         self.records.len()
     }
@@ -44,8 +63,8 @@ impl RecordMap {
 
     pub(super) fn find_slot(&self, timeline: TimelineId) -> Option<Slot> {
         let is_match = |&slot: &Slot| self.get_timeline(slot) == timeline;
-        let hash = FxBuildHasher.hash_one(timeline);
-        self.index.find(hash, is_match).copied()
+        let (part, hash) = hash_timeline(timeline);
+        self.index[part].find(hash, is_match).copied()
     }
 
     pub(super) fn get_record(&self, slot: Slot) -> &Record {
@@ -66,10 +85,17 @@ impl RecordMap {
         specs: impl Iterator<Item = TimelineSpec>,
     ) -> Vec<TimelineId> {
         let mut listed_slots = FixedBitSet::with_capacity(self.records.capacity());
+        let mut next_slot = 0;
         let changed_specs = specs.filter(|spec| {
-            self.find_slot(spec.id).is_none_or(|slot| {
+            // After a start, both are in id order, so this spares nearly every lookup.
+            let next_record = self.records.get(next_slot as usize);
+            let slot = next_record
+                .filter(|record| record.timeline == spec.id)
+                .map(|_| next_slot);
+            slot.or_else(|| self.find_slot(spec.id)).is_none_or(|slot| {
+                next_slot = slot + 1;
                 listed_slots.insert(slot as usize);
-                self.get_record(slot).decode_metadata().spec != *spec
+                self.get_record(slot).unpack_spec() != *spec
             })
         });
         let mut timelines = Vec::from_iter(changed_specs.map(|spec| spec.id));
@@ -86,11 +112,9 @@ impl RecordMap {
         let spec = &replica.metadata.spec;
         debug_assert!(self.find_slot(spec.id).is_none());
         let index = self.records.insert(Record::pack(replica));
-        let compute_hash =
-            |&slot: &Slot| FxBuildHasher.hash_one(self.records[slot as usize].timeline);
-        let slot = index as Slot;
-        self.index
-            .insert_unique(compute_hash(&slot), slot, compute_hash);
+        let (slot, (part, hash)) = (index as Slot, hash_timeline(spec.id));
+        let compute_hash = |&slot: &Slot| hash_timeline(self.records[slot as usize].timeline).1;
+        self.index[part].insert_unique(hash, slot, compute_hash);
         if replica.get_trimmed_lsn() > spec.start_lsn {
             self.trimmed_slots.grow_and_insert(index);
         }
@@ -124,8 +148,8 @@ impl RecordMap {
 
     /// Removes the record in `slot`, which holds `replica`.
     pub(super) fn remove_record(&mut self, slot: Slot, replica: &IdleReplica) {
-        let hash = FxBuildHasher.hash_one(self.records.remove(slot as usize).timeline);
-        if let Ok(entry) = self.index.find_entry(hash, |&other| other == slot) {
+        let (part, hash) = hash_timeline(self.records.remove(slot as usize).timeline);
+        if let Ok(entry) = self.index[part].find_entry(hash, |&other| other == slot) {
             entry.remove();
         }
         if self.trimmed_slots.contains(slot as usize) {

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use walbroker_catalog::TimelineSpec;
 use walbroker_core::flow::TokenBucket;
-use walbroker_core::protocol::RangeCompared;
+use walbroker_core::protocol::{KeyRange, RangeCompared};
 use walbroker_core::rules::{Exclusion, ReplicaGroup, UnverifiedCause};
 use walbroker_core::{Membership, NodeId, TimelineId};
 use walbroker_health::GroupSummary;
 
 use super::comparison::PeerComparison;
-use super::digest_tree::{DigestTree, RecordSource};
+use super::digest_tree::{DigestTree, Entry, RecordSource};
 use super::record::{IdleReplica, Record};
 use super::record_map::RecordMap;
 use crate::context::Context;
@@ -33,6 +33,18 @@ pub(super) struct Group {
 }
 
 impl Group {
+    fn new(context: &mut Context, key: GroupKey, state_transfer: Option<Exclusion>) -> Self {
+        let status = ReplicaGroup::new(context.node, key, state_transfer);
+        let membership = status.get_membership();
+        context.exclusion.count_shared_timeline(membership, 1);
+        context.connect_members(membership);
+        Self {
+            comparisons: PeerComparison::for_peers(context, key),
+            status,
+            tree: DigestTree::default(),
+        }
+    }
+
     /// Returns `None` for the status that a group without stored metadata has.
     pub(super) fn to_metadata(&self) -> Option<GroupMetadata> {
         let (unverified_cause, state_transfer) = (
@@ -158,29 +170,19 @@ impl HibernationTable {
 
     /// Adds a `replica` whose metadata the open batch stores.
     pub(super) fn add_replica(&mut self, context: &mut Context, replica: &IdleReplica) {
+        let key = to_group_key(&replica.metadata.spec.membership);
         let state_transfer = replica.metadata.state_transfer;
-        let group = self.insert_replica(context, replica, state_transfer);
-        if group.tree.get_count() == 1 && state_transfer.is_some() {
-            context.save_metadata();
-        }
-        group.update_status(context, |status, _| status.add_replica(state_transfer));
-    }
-
-    /// Adds a replica that the disk holds as hibernating. [`Self::restore_groups`] follows.
-    pub(crate) fn restore_replica(&mut self, context: &mut Context, replica: &IdleReplica) {
-        self.insert_replica(context, replica, None);
-    }
-
-    pub(crate) fn restore_groups(&mut self, context: &Context, stored_groups: &[GroupMetadata]) {
-        for stored in stored_groups {
-            if let Some(group) = self.groups.get_mut(&stored.members) {
-                group.status =
-                    ReplicaGroup::new(context.node, stored.members, stored.state_transfer);
-                if let Some(cause) = stored.unverified_cause {
-                    group.status.mark_unverified(cause);
-                }
+        let group = self.groups.entry(key).or_insert_with(|| {
+            if state_transfer.is_some() {
+                context.save_metadata();
             }
-        }
+            Group::new(context, key, state_transfer)
+        });
+        let slot = self.records.insert_record(replica);
+        group
+            .tree
+            .insert_slot(&self.records, slot, replica.compute_digest());
+        group.update_status(context, |status, _| status.add_replica(state_transfer));
     }
 
     pub(crate) fn mark_unverified(&mut self, context: &mut Context, cause: UnverifiedCause) {
@@ -213,30 +215,55 @@ impl HibernationTable {
         }
         Some(replica)
     }
+}
 
-    /// Creates a missing group with `state_transfer`.
-    fn insert_replica(
-        &mut self,
+/// Collects the replicas that a starting node's disk holds as hibernating.
+pub(crate) struct TableBuilder {
+    records: RecordMap,
+    entries: BTreeMap<GroupKey, Vec<Entry>>,
+}
+
+impl TableBuilder {
+    pub(crate) fn with_capacity(count: usize) -> Self {
+        Self {
+            records: RecordMap::with_capacity(count),
+            entries: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn add_replica(&mut self, replica: &IdleReplica) {
+        let (spec, slot) = (&replica.metadata.spec, self.records.insert_record(replica));
+        let entries = self.entries.entry(to_group_key(&spec.membership));
+        let key = KeyRange::compute_key(spec.id);
+        entries
+            .or_default()
+            .push((key, slot, replica.compute_digest()));
+    }
+
+    pub(crate) fn build_table(
+        self,
         context: &mut Context,
-        replica: &IdleReplica,
-        state_transfer: Option<Exclusion>,
-    ) -> &mut Group {
-        let key = to_group_key(&replica.metadata.spec.membership);
-        let group = self.groups.entry(key).or_insert_with(|| {
-            let status = ReplicaGroup::new(context.node, key, state_transfer);
-            let membership = status.get_membership();
-            context.exclusion.count_shared_timeline(membership, 1);
-            context.connect_members(membership);
-            Group {
-                comparisons: PeerComparison::for_peers(context, key),
-                status,
-                tree: DigestTree::default(),
+        stored_groups: &[GroupMetadata],
+    ) -> HibernationTable {
+        let stored_groups =
+            BTreeMap::from_iter(stored_groups.iter().map(|stored| (stored.members, stored)));
+        let groups = self.entries.into_iter().map(|(key, entries)| {
+            let stored = stored_groups.get(&key);
+            let mut group = Group::new(
+                context,
+                key,
+                stored.and_then(|stored| stored.state_transfer),
+            );
+            if let Some(cause) = stored.and_then(|stored| stored.unverified_cause) {
+                group.status.mark_unverified(cause);
             }
+            group.tree = DigestTree::from_entries(entries);
+            (key, group)
         });
-        let slot = self.records.insert_record(replica);
-        group
-            .tree
-            .insert_slot(&self.records, slot, replica.compute_digest());
-        group
+        HibernationTable {
+            records: self.records,
+            groups: groups.collect(),
+            ..HibernationTable::default()
+        }
     }
 }
