@@ -92,7 +92,7 @@ pub struct TransportSettings {
     pub allow_insecure: bool,
 
     /// Compresses the appends to log nodes outside this rack, which should be the writer's own
-    // It halves PostgreSQL's WAL for about 1.5 µs per KB and copy, so it pays where traffic between zones
+    // It about halves PostgreSQL's WAL for 2.5 µs per KB and copy, so it pays where traffic between zones
     // is billed. It is off because a gateway's frames mix tenants, whose sizes then depend on each
     // other's bytes. See journal/zones.md.
     #[cfg_attr(
