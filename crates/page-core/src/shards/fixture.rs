@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use walbroker_catalog::Change;
 use walbroker_catalog::testing::{PAGE_SERVER, build_catalog};
+use walbroker_catalog::{Change, Expiry};
 use walbroker_client_core::consumer::Activity;
 use walbroker_core::{CatalogVersion, StreamEpoch, Term, TimelineId};
 
@@ -68,7 +68,7 @@ pub(super) struct Server {
 pub(super) struct Fleet {
     now: Instant,
     catalog: Arc<Catalog>,
-    spec: TimelineSpec,
+    pub(super) spec: TimelineSpec,
     pub(super) shard: ShardId,
     pub(super) log: Vec<u8>,
     /// Whether the replicas hibernate, and so announce nothing.
@@ -206,6 +206,19 @@ impl Fleet {
     pub(super) fn restore_manifest(&mut self, older: Manifest) {
         let number = self.manifest.number + 1;
         self.manifest = Manifest { number, ..older };
+    }
+
+    /// Lets the log below the first segment boundary expire.
+    pub(super) fn expire_first_segment(&mut self) {
+        let change = Change::ExpireLog(Expiry {
+            timeline: self.spec.id,
+            lsn: Lsn(self.spec.segment_size.to_bytes()),
+            consumer: self.spec.consumer,
+            age_seconds: None,
+        });
+        Arc::make_mut(&mut self.catalog)
+            .apply_changes([change])
+            .unwrap();
     }
 
     pub(super) fn delete_timeline(&mut self) {

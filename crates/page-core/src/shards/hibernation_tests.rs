@@ -157,3 +157,13 @@ fn claim_records_an_awake_timeline_that_no_checkpoint_has() {
     assert!(fleet.manifest.position.is_none() && fleet.servers[1].claim > Some(0));
     assert_eq!(fleet.servers[1].recorded_lsn, Some(Lsn(0)));
 }
+
+#[test]
+fn checkpoint_below_the_start_of_the_log_is_not_served() {
+    let mut fleet = create_sleeping_fleet();
+    fleet.expire_first_segment();
+    fleet.run_servers(0..2, 1);
+    let find_page = |index: usize| fleet.servers[index].table.find_page(&fleet.spec, 0, Lsn(0));
+    assert!(matches!(find_page(0), PageLookup::Lost { .. }));
+    assert!(matches!(find_page(1), PageLookup::Waiting));
+}

@@ -1,5 +1,6 @@
 //! The pages of one timeline in one run, packed, because a server keeps such lists in memory.
 
+use std::borrow::Borrow;
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -131,37 +132,42 @@ struct ChunkHeader {
 #[derive(Debug)]
 pub(super) struct PackedLists {
     /// For each list, the end of its range of `headers`.
-    list_ends: Box<[u32]>,
-    headers: Box<[ChunkHeader]>,
-    lsns: Box<[Lsn]>,
-    entries: Box<[u8]>,
+    list_ends: Vec<u32>,
+    headers: Vec<ChunkHeader>,
+    lsns: Vec<Lsn>,
+    entries: Vec<u8>,
 }
 
 impl PackedLists {
-    /// Returns `None` if an offset exceeds 32 bits.
-    pub(super) fn from_lists(lists: &[PageList]) -> Option<Self> {
-        let (mut list_ends, mut headers) = (Vec::with_capacity(lists.len()), Vec::new());
-        let (mut lsns, mut entries) = (Vec::new(), Vec::new());
-        for list in lists {
-            for chunk in &list.0 {
-                lsns.extend_from_slice(&chunk.lsns);
-                entries.extend_from_slice(&chunk.entries);
-                headers.push(ChunkHeader {
+    /// Packs `list_count` lists. Returns `None` if one is `None`, or an offset exceeds 32 bits.
+    pub(super) fn from_lists(
+        list_count: usize,
+        lists: impl Iterator<Item = Option<impl Borrow<PageList>>>,
+    ) -> Option<Self> {
+        let mut packed = Self {
+            list_ends: Vec::with_capacity(list_count),
+            headers: Vec::with_capacity(list_count),
+            lsns: Vec::with_capacity(list_count),
+            entries: Vec::new(),
+        };
+        for list in lists.take(list_count) {
+            for chunk in &list?.borrow().0 {
+                packed.lsns.extend_from_slice(&chunk.lsns);
+                packed.entries.extend_from_slice(&chunk.entries);
+                packed.headers.push(ChunkHeader {
                     first_page: chunk.first_page,
                     page_count: chunk.page_count,
                     entry_bytes: chunk.entry_bytes,
-                    lsn_end: lsns.len().try_into().ok()?,
-                    entry_end: entries.len().try_into().ok()?,
+                    lsn_end: packed.lsns.len().try_into().ok()?,
+                    entry_end: packed.entries.len().try_into().ok()?,
                 });
             }
-            list_ends.push(headers.len().try_into().ok()?);
+            packed.list_ends.push(packed.headers.len().try_into().ok()?);
         }
-        Some(Self {
-            list_ends: list_ends.into(),
-            headers: headers.into(),
-            lsns: lsns.into(),
-            entries: entries.into(),
-        })
+        packed.headers.shrink_to_fit();
+        packed.lsns.shrink_to_fit();
+        packed.entries.shrink_to_fit();
+        Some(packed)
     }
 
     pub(super) fn find_version(&self, list_index: usize, page_number: u32) -> Option<PageVersion> {
@@ -230,7 +236,7 @@ mod tests {
             let list = PageList::from_versions(expected.clone()).unwrap();
             prop_assert!(list.is_valid());
             let neighbour = PageList::from_versions(expected[expected.len() / 2..].to_vec()).unwrap();
-            let lists = PackedLists::from_lists(&[neighbour, list, PageList::default()]).unwrap();
+            let lists = PackedLists::from_lists(3, [neighbour, list, PageList::default()].into_iter().map(Some)).unwrap();
             prop_assert!(lists.iter_versions(1).eq(expected));
             for page in pages.keys().flat_map(|page| [page.wrapping_sub(1), *page, page.wrapping_add(1)]) {
                 prop_assert_eq!(lists.find_version(1, page), build_version(page));

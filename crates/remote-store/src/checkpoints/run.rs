@@ -77,7 +77,7 @@ pub(super) struct BlockEntry {
     pub(super) range: Range<u64>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize)]
 pub(super) struct RunIndex {
     /// In id order, with or without pages in this run.
     pub(super) timelines: Vec<TimelineEntry>,
@@ -94,12 +94,13 @@ pub(super) struct PageVersion {
 }
 
 /// Follows the [`RunIndex`] in its envelope.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize)]
 pub(super) enum PageLists {
     /// The run was written by a version up to 0.3.0, or its lists exceed the memory budget.
     Absent,
     /// The pages of each of [`RunIndex::timelines`], in ascending order, as releases 0.4.0 and
     /// 0.5.0 stored them.
+    #[expect(dead_code, reason = "it keeps its tag, and is only decoded")]
     Version1(Vec<Vec<PageVersion>>),
     /// The same pages, packed.
     Version2(Vec<PageList>),
@@ -107,14 +108,42 @@ pub(super) enum PageLists {
 
 impl PageLists {
     /// The lists only save requests, so those of a later format can be ignored.
-    pub(super) fn decode_lists(encoded: &[u8], timeline_count: usize) -> Option<PackedLists> {
-        let lists: Option<Vec<_>> = match postcard::from_bytes(encoded) {
-            Ok(Self::Version1(lists)) => lists.into_iter().map(PageList::from_versions).collect(),
-            Ok(Self::Version2(lists)) => lists.iter().all(PageList::is_valid).then_some(lists),
-            _ => None,
+    pub(super) fn decode_lists(mut encoded: &[u8], timeline_count: usize) -> Option<PackedLists> {
+        let (version, list_count): (u32, usize) = take_value(&mut encoded).ok()?;
+        let take_list = || match version {
+            1 => PageList::from_versions(take_value(&mut encoded).ok()?),
+            _ => take_value(&mut encoded).ok().filter(PageList::is_valid),
         };
-        PackedLists::from_lists(&lists.filter(|lists| lists.len() == timeline_count)?)
+        (matches!(version, 1 | 2) && list_count == timeline_count)
+            .then(|| PackedLists::from_lists(list_count, std::iter::repeat_with(take_list)))?
     }
+}
+
+fn take_value<'a, T: Deserialize<'a>>(encoded: &mut &'a [u8]) -> postcard::Result<T> {
+    let value;
+    (value, *encoded) = postcard::take_from_bytes(encoded)?;
+    Ok(value)
+}
+
+/// Decodes the start of an index, up to its [`PageLists`]. Like those, it takes one timeline at a time:
+/// the heap would keep the memory of all the stored forms, three times that of the result.
+pub(super) fn decode_run(
+    reference: RunReference,
+    is_complete: bool,
+    encoded: &mut &[u8],
+) -> postcard::Result<Run> {
+    let deleted_timelines = (!is_complete).then(|| take_value(encoded)).transpose()?;
+    let count: usize = take_value(encoded)?;
+    let mut timelines = TimelineTable::with_capacity(count.min(encoded.len()));
+    for _ in 0..count {
+        timelines.push_entry(take_value(encoded)?);
+    }
+    Ok(Run::new(
+        reference,
+        timelines,
+        deleted_timelines,
+        take_value(encoded)?,
+    ))
 }
 
 #[derive(Debug)]
@@ -135,15 +164,16 @@ impl Run {
     /// Creates a run without page lists.
     pub(super) fn new(
         reference: RunReference,
-        index: RunIndex,
+        timelines: TimelineTable,
         deleted_timelines: Option<Vec<TimelineId>>,
+        blocks: Vec<BlockEntry>,
     ) -> Self {
         Self {
             reference,
-            byte_count: index.timelines.iter().map(|entry| entry.byte_count).sum(),
-            timelines: TimelineTable::new(index.timelines),
+            byte_count: timelines.rows.iter().map(|row| row.byte_count).sum(),
+            timelines,
             deleted_timelines: deleted_timelines.map(Vec::into_boxed_slice),
-            blocks: index.blocks,
+            blocks,
             page_lists: None,
             _list_reservation: None,
         }
@@ -220,17 +250,11 @@ impl RemoteStore {
             .read_part(&key, Some(reference.index_range.clone()))
             .await?;
         let min_version = COMPLETE_INDEX_ENVELOPE.version;
-        let (version, body) = SPARSE_INDEX_ENVELOPE.verify_body(&key, &part.data, min_version)?;
-        let decoded = if version == min_version {
-            postcard::take_from_bytes(body).map(|(index, rest)| (None, index, rest))
-        } else {
-            postcard::take_from_bytes(body)
-                .map(|((deleted, index), rest)| (Some(deleted), index, rest))
-        };
-        let (deleted_timelines, index, extension) =
-            decoded.map_err(|error| StoreError::from_corruption(&key, error))?;
-        let mut run = Run::new(reference, index, deleted_timelines);
-        if let Some(lists) = PageLists::decode_lists(extension, run.timelines.ids.len())
+        let (version, mut body) =
+            SPARSE_INDEX_ENVELOPE.verify_body(&key, &part.data, min_version)?;
+        let mut run = decode_run(reference, version == min_version, &mut body)
+            .map_err(|error| StoreError::from_corruption(&key, error))?;
+        if let Some(lists) = PageLists::decode_lists(body, run.timelines.ids.len())
             && let Some(reservation) = (self.get_page_list_budget().create_reservation())
                 .add_lists(lists.compute_memory_bytes(), run.byte_count)
         {

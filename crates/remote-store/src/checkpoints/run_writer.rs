@@ -22,7 +22,7 @@ use super::part::{PART_BYTES, PartBuilder, PartIndex};
 use super::run::{
     COMPLETE_INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, SPARSE_INDEX_ENVELOPE,
 };
-use super::timeline_table::TimelineEntry;
+use super::timeline_table::{TimelineEntry, TimelineTable};
 use super::transfer_window::TransferWindow;
 use super::view::ShardView;
 use super::writer::CheckpointError;
@@ -306,7 +306,8 @@ impl RunWriter {
         let (part_number, index_start) = (part_index.number, data.len() as u64);
         self.record_part(part_index);
         let (index, lists) = build_index(self.stored_parts, positions);
-        let packed_lists = PackedLists::from_lists(&lists).zip(self.list_reservation);
+        let packed_lists =
+            PackedLists::from_lists(lists.len(), lists.iter().map(Some)).zip(self.list_reservation);
         let lists =
             (packed_lists.as_ref()).map_or(PageLists::Absent, |_| PageLists::Version2(lists));
         match &deleted_timelines {
@@ -321,7 +322,12 @@ impl RunWriter {
             index_range: index_start..data.len() as u64,
         };
         let key = self.id.format_part_key(self.objects.shard, part_number);
-        let mut run = Run::new(reference, index, deleted_timelines);
+        let mut timelines = TimelineTable::with_capacity(index.timelines.len());
+        index
+            .timelines
+            .into_iter()
+            .for_each(|entry| timelines.push_entry(entry));
+        let mut run = Run::new(reference, timelines, deleted_timelines, index.blocks);
         if let Some((lists, reservation)) = packed_lists {
             run.set_page_lists(lists, reservation);
         }

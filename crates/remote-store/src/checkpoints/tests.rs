@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::block::{BLOCK_ENVELOPE, Block};
 use super::manifest::{MANIFEST_ENVELOPE, Manifest, format_manifest_key};
 use super::part::PartBuilder;
-use super::run::{COMPLETE_INDEX_ENVELOPE, PageLists, RunId, RunIndex, RunReference};
+use super::run::{COMPLETE_INDEX_ENVELOPE, PageLists, RunId, RunReference, decode_run};
 use super::run_writer::build_index;
 use super::*;
 use crate::{ObjectReference, RemoteStore, StoreError, StoreSettings};
@@ -502,17 +502,20 @@ proptest! {
         let page = create_key(0, 1);
         let delta = Bytes::copy_from_slice(delta.as_bytes());
         builder.add_page(page, Lsn(1), &[&delta]);
-        let run_index = build_index(vec![builder.finish_part().0], vec![ReplayPosition::default()]);
+        let (run_index, lists) = build_index(vec![builder.finish_part().0], vec![ReplayPosition::default()]);
         let reference = RunReference { id: RunId::default(), last_part: 0, index_range: 50..90 };
-        let manifest = Manifest { nonce: [0; 8], claimant: CLAIMANT, runs: vec![reference] };
+        let manifest = Manifest { nonce: [0; 8], claimant: CLAIMANT, runs: vec![reference.clone()] };
         let is_decodable = |encoded: &[u8]| {
             Block::from_encoded("", &Bytes::copy_from_slice(encoded)).is_ok()
-                || COMPLETE_INDEX_ENVELOPE.decode_value::<RunIndex>("", encoded).is_ok()
+                || COMPLETE_INDEX_ENVELOPE.verify_body("", encoded, 1).is_ok_and(|(_, mut body)| {
+                    let run = decode_run(reference.clone(), true, &mut body);
+                    run.inspect(|run| _ = PageLists::decode_lists(body, run.timelines.ids.len())).is_ok()
+                })
                 || MANIFEST_ENVELOPE.decode_value::<Manifest>("", encoded).is_ok()
         };
         for encoded in [
             BLOCK_ENVELOPE.encode_value(&vec![(page, delta)]),
-            COMPLETE_INDEX_ENVELOPE.encode_value(&run_index),
+            COMPLETE_INDEX_ENVELOPE.encode_value(&(run_index, PageLists::Version2(lists))),
             MANIFEST_ENVELOPE.encode_value(&manifest),
         ] {
             prop_assert!(is_decodable(&encoded));

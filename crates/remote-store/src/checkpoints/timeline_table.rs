@@ -24,30 +24,38 @@ pub(super) struct Row {
 #[derive(Debug)]
 pub(super) struct TimelineTable {
     /// In ascending order.
-    pub(super) ids: Box<[TimelineId]>,
-    pub(super) rows: Box<[Row]>,
+    pub(super) ids: Vec<TimelineId>,
+    pub(super) rows: Vec<Row>,
     /// By row index. Few positions lie inside a record.
     decoders: BTreeMap<usize, RecordDecoder>,
 }
 
 impl TimelineTable {
-    pub(super) fn new(entries: Vec<TimelineEntry>) -> Self {
-        let rows = entries.iter().map(|entry| Row {
-            lsn: entry.position.lsn,
-            term: entry.position.term,
-            byte_count: entry.byte_count,
-        });
+    pub(super) fn with_capacity(count: usize) -> Self {
         Self {
-            ids: entries
-                .iter()
-                .map(|entry| entry.position.timeline)
-                .collect(),
-            rows: rows.collect(),
-            decoders: (entries.into_iter().map(|entry| entry.position.decoder))
-                .enumerate()
-                .filter(|(_, decoder)| !decoder.get_partial_record().is_empty())
-                .collect(),
+            ids: Vec::with_capacity(count),
+            rows: Vec::with_capacity(count),
+            decoders: BTreeMap::new(),
         }
+    }
+
+    /// Adds a timeline above all others.
+    pub(super) fn push_entry(
+        &mut self,
+        TimelineEntry {
+            position,
+            byte_count,
+        }: TimelineEntry,
+    ) {
+        if !position.decoder.get_partial_record().is_empty() {
+            self.decoders.insert(self.ids.len(), position.decoder);
+        }
+        self.ids.push(position.timeline);
+        self.rows.push(Row {
+            lsn: position.lsn,
+            term: position.term,
+            byte_count,
+        });
     }
 
     pub(super) fn find_index(&self, timeline: TimelineId) -> Option<usize> {

@@ -6,6 +6,7 @@ mod cloned_store;
 mod failed_listings;
 mod fixture;
 mod followers;
+mod hibernation;
 mod reads;
 mod restarts;
 mod shard_moves;
