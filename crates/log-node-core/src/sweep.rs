@@ -12,6 +12,8 @@ use super::replica_table::Slice;
 use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
 
 const TICKS_PER_SWEEP: usize = 5;
+/// This sweep loads nearly every awake replica, and most have had no request since the last one.
+const TICKS_PER_HIBERNATION_SWEEP: usize = 20;
 /// Writers reconnect within 1 s, and the reports that reveal a gap take another.
 const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(3);
 
@@ -48,13 +50,7 @@ impl LogNode {
             self.release_early_requests();
             self.probe_silent_writers(gap);
             self.maintain_replicas();
-            while let Some((_, timeline)) = self
-                .context
-                .commit_saves
-                .pop_front_if(|(deadline, _)| *deadline <= now)
-            {
-                self.update_replica(timeline, Replica::run_scheduled_save);
-            }
+            self.save_due_commits();
             self.trim_held_segments();
             self.maintain_partial_segments();
             self.context.maintain_exclusions();
@@ -167,6 +163,17 @@ impl LogNode {
         }
     }
 
+    fn save_due_commits(&mut self) {
+        let (now, saves) = (self.context.now, &mut self.context.commit_saves);
+        let due_saves = std::iter::from_fn(|| saves.pop_front_if(|(deadline, _)| *deadline <= now));
+        let indexes = self
+            .replicas
+            .find_indexes(due_saves.map(|(_, timeline)| timeline));
+        self.replicas.update_each(&indexes, |replica| {
+            replica.run_scheduled_save(&mut self.context)
+        });
+    }
+
     /// Runs the probes that have become due within the last `tick_gap`, which cannot wait for a sweep.
     fn probe_silent_writers(&mut self, tick_gap: Duration) {
         let timelines: Vec<_> = self
@@ -193,7 +200,10 @@ impl LogNode {
         self.replicas.update_each(&indexes, |replica| {
             replica.run_maintenance(&mut self.context)
         });
-        self.maintain_hibernation(slice);
+        self.maintain_hibernation(Slice::new(
+            self.sweep.tick_count,
+            TICKS_PER_HIBERNATION_SWEEP,
+        ));
         if slice.number + 1 < slice.count {
             return;
         }
