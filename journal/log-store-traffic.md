@@ -25,7 +25,7 @@ as by their uploader. Reads are the bytes of system calls.
 | Variant | Written | Read | Reads/s | Kept |
 |---|---|---|---|---|
 | Merges at 16 runs, and appends from 4 KiB stay in the log (before) | 2.98 | 2.22 | 6,058 | |
-| **Runs wait two minutes, or for a million extents.** From 8 KiB, and merges read only near selected bytes | 2.59 | 0.84 | 971 | Yes |
+| **Runs wait two minutes, or for a million extents.** From 8 KiB, and merges read only near selected bytes | 2.59, and 2.60 in the final build | 0.84, 0.87 | 971, 1,053 | Yes |
 | That, with files of their own for timelines that 5 of 8 checkpoints have copied | 2.58 | 0.88 | 1,322 | No |
 
 These all have the separate files:
@@ -43,6 +43,8 @@ These all have the separate files:
 - Records of 4 KiB are 42% of the bytes. Left in the log, they save 0.07 in writes and cost 0.85 in reads, one record at a time.
 - Separating frequent timelines was a wrong guess, which should have saved 0.2. Probably the wait already lets the same bytes be trimmed, and reclamation copies
   the slow ones anyway. It was deleted before its commit.
+- These runs end before the second tier's first merge. With it, a run of 200 s wrote 2.91 and read 1.22. Each tier that a byte reaches adds up to 1.0 for that byte, or 0.24 for the quiet class.
+- A limit of 2 or 3 million extents wrote 2.63 and 2.64 in 200 s, with 70 MiB more memory. That only postpones the second tier, and reclamation copies what merges no longer do.
 - The larger buffer would cost every node up to 64 MiB of memory, and double the replay at a start.
 - The wait costs up to 28 MB for each tier, and a read of a timeline's last two minutes has more extents. A node that needs over 7.5 s for a checkpoint's
   bytes, like those of the reference fleet, merges runs a little later than before.

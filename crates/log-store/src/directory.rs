@@ -302,6 +302,8 @@ pub(crate) struct ReadWindow {
     /// The blocks of the last failed read-ahead. It is not repeated, because a disk can take
     /// seconds to report an unreadable sector.
     failed_readahead: Option<(FileId, Range<usize>)>,
+    /// The block of `buffer` that was verified last. Dozens of short extents can share it.
+    verified_block: Option<(FileKey, usize)>,
 }
 
 impl ReadWindow {
@@ -314,15 +316,18 @@ impl ReadWindow {
         output: &mut Vec<u8>,
     ) -> Result<(), StoreError> {
         let ReadRequest { key, range, .. } = request;
-        let blocks = self.read_blocks(directory, request)?.chunks(BLOCK_SIZE);
+        let offsets = self.find_or_load_blocks(directory, request)?;
+        let blocks = self.buffer[offsets].chunks(BLOCK_SIZE);
         for (block_index, block) in get_block_range(range).zip(blocks) {
-            if !key.is_block_valid(block_index, block) {
+            let address = Some((*key, block_index));
+            if self.verified_block != address && !key.is_block_valid(block_index, block) {
                 let cause = format!("checksum mismatch in block {block_index}");
                 return Err(StoreError::from_corruption(
                     &directory.get_path(key.id),
                     cause,
                 ));
             }
+            self.verified_block = address;
             let offset = block_index * PAYLOAD_SIZE;
             let end = (range.end - offset).min(PAYLOAD_SIZE);
             output.extend_from_slice(&block[range.start.saturating_sub(offset)..end]);
@@ -337,6 +342,16 @@ impl ReadWindow {
         directory: &Directory,
         request: &ReadRequest,
     ) -> Result<&[u8], StoreError> {
+        let offsets = self.find_or_load_blocks(directory, request)?;
+        Ok(&self.buffer[offsets])
+    }
+
+    /// Returns the offsets in `buffer` of the result of [`Self::read_blocks`].
+    fn find_or_load_blocks(
+        &mut self,
+        directory: &Directory,
+        request: &ReadRequest,
+    ) -> Result<Range<usize>, StoreError> {
         let (id, blocks) = (request.key.id, get_block_range(&request.range));
         let find_offset = |window: &Option<(FileId, Range<usize>)>| {
             let (file, range) = window.as_ref()?;
@@ -361,7 +376,8 @@ impl ReadWindow {
                 result => result?,
             }
         }
-        Ok(&self.buffer[offset.unwrap_or(0)..][..blocks.len() * BLOCK_SIZE])
+        let offset = offset.unwrap_or(0);
+        Ok(offset..offset + blocks.len() * BLOCK_SIZE)
     }
 
     fn load_blocks(
@@ -371,7 +387,7 @@ impl ReadWindow {
         blocks: Range<usize>,
     ) -> Result<(), StoreError> {
         let id = request.key.id;
-        self.content = None;
+        (self.content, self.verified_block) = (None, None);
         self.buffer.set_block_count(blocks.len());
         directory
             .get_read_handle(id, request.mode)?

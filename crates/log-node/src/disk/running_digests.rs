@@ -20,7 +20,7 @@ use super::Batch;
 const WAKE_BYTES: usize = 2 << 20;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Beyond this backlog, all digests are forgotten, so that no write waits.
-const MAX_QUEUED_BYTES: usize = 128 << 20;
+const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// A timeline that has had no write for this long, or at most twice as long, is forgotten.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
