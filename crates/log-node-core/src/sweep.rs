@@ -13,7 +13,7 @@ use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
 
 const TICKS_PER_SWEEP: usize = 5;
 /// This sweep loads nearly every awake replica, and most have had no request since the last one.
-const TICKS_PER_HIBERNATION_SWEEP: usize = 20;
+const MAX_TICKS_PER_HIBERNATION_SWEEP: usize = 20;
 /// Writers reconnect within 1 s, and the reports that reveal a gap take another.
 const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(3);
 
@@ -200,10 +200,7 @@ impl LogNode {
         self.replicas.update_each(&indexes, |replica| {
             replica.run_maintenance(&mut self.context)
         });
-        self.maintain_hibernation(Slice::new(
-            self.sweep.tick_count,
-            TICKS_PER_HIBERNATION_SWEEP,
-        ));
+        self.maintain_hibernation(self.get_hibernation_slice());
         if slice.number + 1 < slice.count {
             return;
         }
@@ -224,6 +221,14 @@ impl LogNode {
         self.finish_recovery();
         self.update_upload_limit();
         self.publish_reports();
+    }
+
+    /// A sweep takes at most a quarter of a short delay, within which replicas notify their peers.
+    fn get_hibernation_slice(&self) -> Slice {
+        let delay = self.context.settings.hibernation_delay.unwrap_or_default();
+        let tick_count = delay.div_duration_f32(4 * TICK_INTERVAL) as usize;
+        let tick_count = tick_count.clamp(TICKS_PER_SWEEP, MAX_TICKS_PER_HIBERNATION_SWEEP);
+        Slice::new(self.sweep.tick_count - 1, tick_count)
     }
 
     /// Runs once per sweep, because each batch of reports wakes the thread that sends it.
