@@ -243,7 +243,8 @@ impl Replica {
 
     /// Forgets that anything above `end_lsn` and this replica's own commits was observed.
     pub(crate) fn reset_observed_commit(&mut self, context: &mut Context, end_lsn: Lsn) {
-        if self.alarm == Some(Alarm::LogLost) {
+        let has_alarm = self.alarm == Some(Alarm::LogLost);
+        if has_alarm {
             // As after a crash, the commit is learned again, now from a log that may have replaced these bytes.
             self.acceptor.commit_lsn = self.log.get_start_lsn();
             self.saved_commit_lsn = self.acceptor.commit_lsn;
@@ -260,7 +261,14 @@ impl Replica {
         if end_lsn <= self.spec.start_lsn {
             self.accept_empty_log(context);
         }
-        self.restart_reconciliation(context);
+        // A repeated repair must not discard the answers faster than they arrive.
+        let answers = self.reconciliation.as_ref();
+        if has_alarm
+            || answers
+                .is_some_and(|answers| answers.get_observed_commit_lsn() > self.observed_commit.lsn)
+        {
+            self.restart_reconciliation(context);
+        }
     }
 
     /// Treats a damaged disk as intact, if it waits for a member whose disk is declared lost.

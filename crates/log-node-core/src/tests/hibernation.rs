@@ -136,3 +136,21 @@ fn request_for_the_state_does_not_restart_the_delay() {
     cluster.run_millis(2000);
     assert_eq!(list_awake_counts(&cluster), [0; 3]);
 }
+
+#[test]
+fn repeated_repair_of_three_empty_disks_keeps_the_answers() {
+    let mut cluster = Cluster::start();
+    cluster.isolate_nodes(&NODES);
+    NODES
+        .into_iter()
+        .for_each(|node| cluster.replace_disk(node));
+    cluster.isolate_nodes(&[]);
+    cluster.run_millis(5000);
+    let session = cluster.open_client(NODES[0]);
+    for isolated_node in [NODES[1], NODES[2]] {
+        cluster.isolate_nodes(&[isolated_node]);
+        cluster.send_request(session, RequestBody::ResetObservedCommit(Lsn(0)));
+        cluster.run_millis(2000);
+    }
+    assert!(cluster.fetch_state(NODES[0], TIMELINE).progress.is_verified);
+}
