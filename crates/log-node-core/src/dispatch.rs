@@ -532,7 +532,6 @@ fn dispatch_request(
         }
         (RequestBody::Forwarded(_), _) => {}
         (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
-            replica.record_client_request(context.now);
             replica.learn_uploaded(context, lsn)
         }
         (RequestBody::ResetObservedCommit(end_lsn), SessionRole::Client { tenant: None }) => {

@@ -71,8 +71,7 @@ pub enum RequestBody {
     Read(Read),
     Fetch(Box<Fetch>),
     Lease(LeaseRequest),
-    /// Tells a peer that every segment below this LSN is stored, and that the timeline is in use. It has
-    /// no reply.
+    /// Tells a peer that every segment below this LSN is stored. It has no reply.
     Uploaded(Lsn),
     /// Ignored. A client of version 0.5.0 relays it from a replica of that version during an upgrade.
     Forwarded(Bytes),

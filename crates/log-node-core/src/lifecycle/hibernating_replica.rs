@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use walbroker_core::Instant;
-use walbroker_core::protocol::{Refusal, ReplicaState, RequestBody};
+use walbroker_core::protocol::{Refusal, ReplicaState};
 
 use super::hibernation::IdleReplica;
 use super::metadata::ReplicaMetadata;
 use crate::Event;
 use crate::context::Context;
-use crate::disk_queue::Output;
 use crate::replica::Replica;
 use crate::replica_table::ReplicaIndex;
 
@@ -19,7 +18,7 @@ const MIN_AWAKE_DURATION: Duration = Duration::from_millis(250);
 /// What a replica has been awake for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Activity {
-    /// A client's last request or a peer's last sign of use, or else the start of the process.
+    /// A client's last request, or else the start of the process.
     Client(Instant),
     /// A creation or a wake-up, after which no client has sent a request.
     Woken(Instant),
@@ -50,22 +49,6 @@ impl Replica {
             && self.find_due_state_transfer(context).is_none()
             && context.disk.is_durable(self.log.get_last_batch())
             && !self.streams.is_behind(self.acceptor.commit_lsn)
-    }
-
-    /// Returns whether the quiescent replica stays awake for a hold, which its peers may
-    /// lack, and has not told them for half of `delay`.
-    pub(super) fn is_use_notice_due(&self, context: &Context, delay: Duration) -> bool {
-        self.is_idle(context.now, delay / 2) && self.is_trim_held
-    }
-
-    /// Keeps the peers awake too. Otherwise each of their comparisons would wake them.
-    pub(super) fn send_use_notice(&mut self, context: &mut Context) {
-        self.record_client_request(context.now);
-        for peer in self.spec.membership.iter_peers(context.node) {
-            let request = RequestBody::Uploaded(self.uploader.get_uploaded_lsn());
-            let output = Output::Request(peer, self.spec.id, request);
-            self.log.emit_when_durable(context, output);
-        }
     }
 
     fn is_idle(&self, now: Instant, delay: Duration) -> bool {

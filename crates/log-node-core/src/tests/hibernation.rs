@@ -96,17 +96,14 @@ fn three_empty_disks_do_not_verify_each_other() {
 }
 
 #[test]
-fn open_stream_does_not_wake_the_other_replicas_repeatedly() {
+fn open_stream_does_not_wake_a_replica_repeatedly() {
     let mut cluster = Cluster::start();
     let session = cluster.open_client(NODES[0]);
     cluster.send_request(session, build_subscription(0, true));
     cluster.run_millis(IDLE_MILLIS);
     count_wake_ups();
     cluster.run_millis(IDLE_MILLIS);
-    assert_eq!((list_awake_counts(&cluster), count_wake_ups()), ([1; 3], 0));
-    cluster.nodes[0].close_session(session);
-    cluster.run_millis(IDLE_MILLIS);
-    assert_eq!(list_awake_counts(&cluster), [0; 3]);
+    assert_eq!((list_awake_counts(&cluster), count_wake_ups()), ([0; 3], 0));
 }
 
 #[test]
@@ -147,10 +144,13 @@ fn repeated_repair_of_three_empty_disks_keeps_the_answers() {
     cluster.isolate_nodes(&[]);
     cluster.run_millis(5000);
     let session = cluster.open_client(NODES[0]);
-    for isolated_node in [NODES[1], NODES[2]] {
-        cluster.isolate_nodes(&[isolated_node]);
-        cluster.send_request(session, RequestBody::ResetObservedCommit(Lsn(0)));
-        cluster.run_millis(2000);
-    }
+    let repair = RequestBody::ResetObservedCommit(Lsn(0));
+    cluster.isolate_nodes(&[NODES[1]]);
+    cluster.send_request(session, repair.clone());
+    cluster.run_millis(2000);
+    cluster.isolate_nodes(&NODES);
+    cluster.send_request(session, repair);
+    cluster.isolate_nodes(&[NODES[2]]);
+    cluster.run_millis(2000);
     assert!(cluster.fetch_state(NODES[0], TIMELINE).progress.is_verified);
 }

@@ -50,13 +50,6 @@ impl LogNode {
         for timeline in Vec::from_iter(timelines.take(MAX_CHANGES_PER_TICK)) {
             self.hibernate_replica(timeline);
         }
-        let replicas = self.replicas.iter_quiescent(slice);
-        let used_replicas =
-            replicas.filter(|replica| replica.is_use_notice_due(&self.context, delay));
-        let timelines = used_replicas.map(|replica| replica.spec.id);
-        for timeline in Vec::from_iter(timelines.take(MAX_CHANGES_PER_TICK)) {
-            self.update_replica(timeline, Replica::send_use_notice);
-        }
     }
 
     /// Wakes the replica that `body` is for, and returns whether the request still needs handling.
