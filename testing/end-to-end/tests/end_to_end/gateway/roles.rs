@@ -89,7 +89,7 @@ async fn provisioner_only_creates_and_reader_only_reads_its_tenant() {
         let client = connect_client(&cluster, identity).await;
         expect_no_catalog_change(&client, id).await;
         let error = client.open_writer(id).await.err().unwrap().to_string();
-        assert!(error.contains("only through a gateway"), "{error}");
+        assert!(error.contains("permission denied"), "{error}");
     }
     let other_client = connect_client(&cluster, Identity::Reader(TenantId(8))).await;
     assert!(other_client.find_timeline(id).await.is_err());
