@@ -18,7 +18,7 @@ Estimates for a record of 490 bytes, from typical rates of this kind of processo
 | Checkpoint and merge 2 bytes for each: MD5 at 0.6 GB/s, copies and the socket | 2.4 µs | 1.0 |
 | Rewrite each changed page in the cache | 0.6 µs | 0.25 |
 
-The event loop's part fits one core three times, and most of the work is beside it.
+By this estimate the event loop's part fits one core three times, and most of the work is beside it.
 
 ## The profile
 
@@ -28,7 +28,7 @@ About 40% of that was sorting each timeline's last 64 KiB into pages: a tree loo
 | Option | Verdict |
 |---|---|
 | An event loop and sessions for each group of shards | Not built. It divides every batch and the memory limit, and multiplies sessions and wake-ups, at every load. |
-| The consumer on its own thread | Not built. Pauses, restarts and deferrals rely on the order of one loop. It is the next step above about 300 MB/s. |
+| The consumer on its own thread | Not built. Pauses, restarts and deferrals rely on the order of one loop. I expected not to need it. |
 | Never sort | A hot page would fill the memory in a store outage. |
 | **Sort after 1 MiB while memory is free, and up to six threads for the shards' tasks** | Chosen. Most busy timelines reach their checkpoint unsorted. |
 
@@ -43,6 +43,22 @@ Buffers grow from 1 to 16 KiB, and each has 256 bits for its pages, so that a re
 
 An idle loop that answers the probes takes 0.08 of that. At 200 MB/s that machine starved the sources, and two runs gave no result.
 One timeline of whole pages at 250 MiB/s took 2.1 cores there, 0.38 of them in the event loop, and 30% was MD5.
+
+## On a quiet machine
+
+Three alternating runs on 32 cores, of `072f9699` and of `723afedb`, which also has other changes to the consumer and the log nodes:
+
+| Load | Before | After |
+|---|---|---|
+| `--mix bulk --rate 250MiB --duration 8s`: delivery p99, ms | 209, 9.7, 17.2 | 13.8, 11.3, 14.7 |
+| The region slice with 10,000 idle timelines and half of the active ones probed: cores of three servers | 4.86, 4.81, 4.66 | 3.93, 4.12, 3.97 |
+| The whole slice, shortened to 40 s: cores | not run | 1.64, 1.62, 1.69 |
+| `--rate 200MB --duration 20s`: event loop, cores | 0.93, 0.96, 0.95 | 0.99, 0.99, 0.98 |
+| Its delivery p99, s | 26, 26, 24 | 24, 21, 26 |
+| Its source changes | 26, 57, 3 | 86,125, 55,649, 94,925 |
+
+**The target of 200 MB/s is missed, and my estimate was wrong.** I had expected 0.65 cores in the event loop, from a profile with a quarter of the
+timelines. The loop is saturated in both builds, so it must be divided. The cause of the source changes is not known.
 
 ## What remains
 
