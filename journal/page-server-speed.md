@@ -58,7 +58,9 @@ Three alternating runs on 32 cores, of `072f9699` and of `723afedb`, which also 
 | Its source changes | 26, 57, 3 | 86,125, 55,649, 94,925 |
 
 **The target of 200 MB/s is missed, and my estimate was wrong.** I had expected 0.65 cores in the event loop, from a profile with a quarter of the
-timelines. The loop is saturated in both builds, so it must be divided. The cause of the source changes is not known.
+timelines. The loop is saturated in both builds. In one profile of that state, at a load average of 44, about 45% of it was the consumer's hedge timers
+(`BinaryHeap::pop`, `handle_hedge_timer`, `handle_tick`, `request_resend`), and under 15% receiving and applying. Once delivery is behind, those timers seem to keep
+it behind. What starts it is not known, and may be the synthetic sources. Bound that work before dividing the loop.
 
 ## What remains
 
