@@ -1,6 +1,6 @@
 //! Plans the replica moves that empty draining nodes or even out replica counts.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use walbroker_core::{NodeId, RackKey, Replacement, TimelineId};
 
 use super::ring::{Ring, RingNode};
@@ -8,6 +8,8 @@ use super::{Catalog, CatalogError, NodeState, TimelineSpec};
 
 /// Rebalancing ends when no move would close a gap of this fraction of the mean replica count.
 const BALANCE_TOLERANCE: f64 = 0.02;
+/// Bounds the time and memory of one plan of a drain or a replacement. A zone has every timeline.
+const MAX_CANDIDATE_COUNT: usize = 1 << 16;
 
 /// A move to begin with [`super::Change::BeginMove`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,11 +20,19 @@ pub struct PlannedMove {
     pub staying: [NodeId; 2],
 }
 
+/// The timelines of one range of ids that have a member among some nodes, and no move in progress.
+pub(crate) struct MoveCandidates {
+    nodes: FxHashSet<NodeId>,
+    specs: Vec<TimelineSpec>,
+    /// Where the next range starts, unless this one is the last.
+    pub(crate) next_id: Option<TimelineId>,
+}
+
 impl Catalog {
     /// Plans moves away from those of `nodes` that are draining.
     ///
-    /// A plan has at most one move per timeline, so the caller repeats until a plan is empty. It
-    /// uses only available nodes to join and to stay: with one of them down, a joint quorum would
+    /// A plan covers the first 65,536 of their timelines, with at most one move for each, so the caller
+    /// repeats it. It uses only available nodes to join and to stay: with one of them down, a joint quorum would
     /// have to wait for the copy. A joining node must also satisfy `may_join`.
     pub fn plan_drain(
         &self,
@@ -30,12 +40,15 @@ impl Catalog {
         is_available: impl Fn(NodeId) -> bool,
         may_join: impl Fn(TimelineId, NodeId) -> bool,
     ) -> Result<Vec<PlannedMove>, CatalogError> {
-        let is_draining = |node: &NodeId| {
+        self.plan_replacement(&self.select_inactive_nodes(nodes), is_available, may_join)
+    }
+
+    pub(crate) fn select_inactive_nodes(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let is_inactive = |node: &NodeId| {
             self.get_node(*node)
-                .is_some_and(|it| it.state != NodeState::Active)
+                .is_some_and(|spec| spec.state != NodeState::Active)
         };
-        let nodes: Vec<_> = nodes.iter().copied().filter(is_draining).collect();
-        self.plan_replacement(&nodes, is_available, may_join)
+        nodes.iter().copied().filter(is_inactive).collect()
     }
 
     /// Fails unless the active log nodes span enough racks for a timeline's replicas.
@@ -50,17 +63,54 @@ impl Catalog {
         is_available: impl Fn(NodeId) -> bool,
         may_join: impl Fn(TimelineId, NodeId) -> bool,
     ) -> Result<Vec<PlannedMove>, CatalogError> {
-        if nodes.iter().all(|&node| self.get_replica_count(node) == 0) {
+        let candidates = self.list_move_candidates(nodes, TimelineId::default());
+        self.plan_candidates(&candidates, is_available, may_join)
+    }
+
+    pub(crate) fn list_move_candidates(
+        &self,
+        nodes: &[NodeId],
+        first_id: TimelineId,
+    ) -> MoveCandidates {
+        let mut nodes = FxHashSet::from_iter(nodes.iter().copied());
+        nodes.retain(|&node| self.get_replica_count(node) > 0);
+        let mut specs = Vec::new();
+        if !nodes.is_empty() {
+            let selected = self.timelines.iter_selected(first_id, |row| {
+                row.get_members()
+                    .iter()
+                    .any(|member| nodes.contains(member))
+            });
+            specs.extend(selected.filter(is_movable).take(MAX_CANDIDATE_COUNT + 1));
+        }
+        let next_id = specs.get(MAX_CANDIDATE_COUNT).map(|spec| spec.id);
+        specs.truncate(MAX_CANDIDATE_COUNT);
+        shuffle_timelines(&mut specs);
+        MoveCandidates {
+            nodes,
+            specs,
+            next_id,
+        }
+    }
+
+    /// Does [`Self::plan_replacement`] for any range of ids.
+    pub(crate) fn plan_candidates(
+        &self,
+        MoveCandidates { nodes, specs, .. }: &MoveCandidates,
+        is_available: impl Fn(NodeId) -> bool,
+        may_join: impl Fn(TimelineId, NodeId) -> bool,
+    ) -> Result<Vec<PlannedMove>, CatalogError> {
+        if nodes.is_empty() {
             return Ok(Vec::new());
         }
         let may_join = |timeline, node| !nodes.contains(&node) && may_join(timeline, node);
         let mut planner = Planner::new(self, is_available, &may_join)?;
-        for spec in self.list_movable_timelines(|member| nodes.contains(member)) {
+        for spec in specs {
             for leaving in spec.membership.members {
                 if nodes.contains(&leaving)
                     && let Some(planned) = planner
-                        .choose_move(&spec, leaving, Reach::Neighbourhood)
-                        .or_else(|| planner.choose_move(&spec, leaving, Reach::Fleet))
+                        .choose_move(spec, leaving, Reach::Neighbourhood)
+                        .or_else(|| planner.choose_move(spec, leaving, Reach::Fleet))
                 {
                     planner.add_move(planned);
                     break;
@@ -81,7 +131,8 @@ impl Catalog {
         let mut planner = Planner::new(self, is_available, &may_join)?;
         let mean_count = 3 * self.get_timeline_count() / planner.active_nodes.len();
         let final_gap = ((mean_count as f64 * BALANCE_TOLERANCE) as usize).max(2);
-        let mut specs = self.list_movable_timelines(|_| true);
+        let mut specs = Vec::from_iter(self.iter_timelines().filter(is_movable));
+        shuffle_timelines(&mut specs);
         specs.retain(|spec| {
             let planned = planner.choose_separating_move(spec);
             planned.map(|planned| planner.add_move(planned)).is_none()
@@ -103,16 +154,30 @@ impl Catalog {
         }
     }
 
-    /// The hash order mixes timelines that were created together, which may be equally busy.
-    fn list_movable_timelines(&self, may_leave: impl Fn(&NodeId) -> bool) -> Vec<TimelineSpec> {
-        let mut specs: Vec<_> = self
-            .iter_timelines()
-            .filter(|spec| spec.membership.replacement.is_none())
-            .filter(|spec| spec.membership.members.iter().any(&may_leave))
-            .collect();
-        specs.sort_by_cached_key(|spec| spec.id.hash_with_node(NodeId(u32::MAX)));
-        specs
+    /// Returns how many replicas each node has once the moves in progress have finished.
+    pub(crate) fn count_target_replicas(&self) -> FxHashMap<NodeId, usize> {
+        let nodes = self.iter_nodes().map(|spec| spec.id);
+        let mut counts =
+            FxHashMap::from_iter(nodes.map(|node| (node, self.get_replica_count(node))));
+        for replacement in self
+            .iter_moving_timelines()
+            .filter_map(|spec| spec.membership.replacement)
+        {
+            counts
+                .entry(replacement.leaving)
+                .and_modify(|count| *count -= 1);
+        }
+        counts
     }
+}
+
+fn is_movable(spec: &TimelineSpec) -> bool {
+    spec.membership.replacement.is_none()
+}
+
+/// The hash order mixes timelines that were created together, which may be equally busy.
+fn shuffle_timelines(specs: &mut [TimelineSpec]) {
+    specs.sort_by_cached_key(|spec| spec.id.hash_with_node(NodeId(u32::MAX)));
 }
 
 /// Where a joining node may come from.
@@ -150,12 +215,9 @@ impl<'a, F: Fn(NodeId) -> bool> Planner<'a, F> {
             .map(|node| (node.id, *node))
             .collect();
         let mut replica_counts = vec![0; active_nodes.len()];
-        for member in catalog
-            .iter_timelines()
-            .flat_map(|spec| spec.membership.get_target_members())
-        {
+        for (member, count) in catalog.count_target_replicas() {
             if let Some(node) = active_nodes.get(&member) {
-                replica_counts[node.index] += 1;
+                replica_counts[node.index] = count;
             }
         }
         let racks: FxHashMap<_, _> = active_nodes

@@ -1,6 +1,6 @@
 //! Combines independent requests into one batch, and applies each request at most once.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use super::{Batch, Catalog, CatalogError, Change, TimelineRequest, TimelineSpec};
@@ -44,6 +44,24 @@ impl Proposal {
             .map(|index| specs[index])
             .collect()
     }
+
+    /// Returns what the author needs of `batch`, which applies the proposal: its position, its nodes
+    /// and the result of `creations`. The whole batch for each author would cost the square of their number.
+    pub fn extract_result(&self, batch: &Batch) -> Batch {
+        let mut timelines = self.find_created_timelines(batch);
+        timelines.sort_unstable_by_key(|spec| spec.id);
+        Batch {
+            format_level: batch.format_level,
+            cluster: batch.cluster,
+            base_version: batch.base_version,
+            version: batch.version,
+            id: batch.id,
+            predecessor: batch.predecessor,
+            nodes: batch.nodes.clone(),
+            timelines,
+            ..Batch::default()
+        }
+    }
 }
 
 /// The outcome of a proposal. If the planned batch [has outcomes](Batch::has_outcomes), it holds
@@ -61,28 +79,44 @@ pub enum Decision {
     Deferred,
 }
 
-/// The entries that some batches change.
+/// The last version at which some batches have changed each entry, or have listed each request.
 #[derive(Default)]
 struct Footprint {
-    nodes: FxHashSet<NodeId>,
-    timelines: FxHashSet<TimelineId>,
-    has_fleet_change: bool,
+    nodes: FxHashMap<NodeId, CatalogVersion>,
+    timelines: FxHashMap<TimelineId, CatalogVersion>,
+    fleet_version: CatalogVersion,
+    applied_ids: FxHashMap<u128, CatalogVersion>,
+    rejected_ids: FxHashMap<u128, CatalogVersion>,
 }
 
 impl Footprint {
     fn add_batch(&mut self, batch: &Batch) {
-        self.nodes.extend(batch.nodes.iter().map(|node| node.id));
-        self.timelines.extend(iter_timelines(batch));
-        self.has_fleet_change |= batch.raises_format_level
+        let version = batch.version;
+        self.nodes
+            .extend(batch.nodes.iter().map(|node| (node.id, version)));
+        self.timelines
+            .extend(iter_timelines(batch).map(|timeline| (timeline, version)));
+        self.applied_ids
+            .extend(batch.request_ids.iter().map(|&id| (id, version)));
+        self.rejected_ids
+            .extend(batch.rejected_request_ids.iter().map(|&id| (id, version)));
+        if batch.raises_format_level
             || !(batch.nodes.is_empty()
                 && batch.shards.is_empty()
                 && batch.followers.is_none()
-                && !batch.tables.has_fleet_change());
+                && !batch.tables.has_fleet_change())
+        {
+            self.fleet_version = version;
+        }
     }
 
-    fn overlaps_batch(&self, batch: &Batch) -> bool {
-        batch.nodes.iter().any(|node| self.nodes.contains(&node.id))
-            || iter_timelines(batch).any(|timeline| self.timelines.contains(&timeline))
+    /// Returns whether an entry of `batch` has changed after `base_version`.
+    fn overlaps_batch(&self, batch: &Batch, base_version: CatalogVersion) -> bool {
+        let nodes = batch.nodes.iter().map(|node| self.nodes.get(&node.id));
+        let timelines = iter_timelines(batch).map(|timeline| self.timelines.get(&timeline));
+        nodes
+            .chain(timelines)
+            .any(|version| version > Some(&base_version))
     }
 }
 
@@ -97,10 +131,12 @@ fn iter_timelines(batch: &Batch) -> impl Iterator<Item = TimelineId> {
 }
 
 /// The next batch, while proposals are added to it.
-struct Group<'a> {
-    history: &'a [Batch],
+struct Group {
+    /// [`Footprint::fleet_version`] without the group.
+    history_fleet_version: CatalogVersion,
     /// Has the version of the base until the group is complete.
     catalog: Catalog,
+    /// Of the history and the group.
     footprint: Footprint,
     applied_ids: Vec<u128>,
     rejected_ids: Vec<u128>,
@@ -111,10 +147,12 @@ impl Catalog {
     /// Returns the next batch and a decision for each proposal. `history` holds every batch up to
     /// this version that follows the `base_version` of some proposal.
     pub fn plan_group(&self, proposals: &[&Proposal], history: &[Batch]) -> (Batch, Vec<Decision>) {
+        let mut footprint = Footprint::default();
+        history.iter().for_each(|batch| footprint.add_batch(batch));
         let mut group = Group {
-            history,
+            history_fleet_version: footprint.fleet_version,
             catalog: self.clone(),
-            footprint: Footprint::default(),
+            footprint,
             applied_ids: Vec::new(),
             rejected_ids: Vec::new(),
             change_count: 0,
@@ -148,37 +186,35 @@ impl Catalog {
     }
 }
 
-impl Group<'_> {
+impl Group {
     fn add_proposal(&mut self, proposal: &Proposal, specs: Vec<TimelineSpec>) -> Decision {
         let version = self.catalog.version;
-        let later_batches =
-            (self.history.iter()).filter(|batch| batch.version > proposal.base_version);
-        let lists_proposal = |batch: &&Batch| batch.request_ids.contains(&proposal.id);
-        if let Some(batch) = later_batches.clone().find(lists_proposal) {
-            return Decision::Applied(batch.version);
-        }
-        if self.applied_ids.contains(&proposal.id) {
-            return Decision::Applied(version.next());
+        let base_version = proposal.base_version;
+        let find_version = |versions: &FxHashMap<u128, CatalogVersion>| {
+            versions
+                .get(&proposal.id)
+                .copied()
+                .filter(|&version| version > base_version)
+        };
+        if let Some(version) = find_version(&self.footprint.applied_ids) {
+            return Decision::Applied(version);
         }
         let change_count = self.change_count + proposal.get_change_count();
         if self.change_count > 0 && change_count > MAX_CHANGES_PER_COMMIT {
             return Decision::Deferred;
         }
-        let is_rejected = later_batches
-            .clone()
-            .flat_map(|batch| &batch.rejected_request_ids)
-            .chain(&self.rejected_ids)
-            .any(|&id| id == proposal.id);
-        let mut earlier = Footprint::default();
-        later_batches.for_each(|batch| earlier.add_batch(batch));
+        let is_rejected = find_version(&self.footprint.rejected_ids).is_some();
         // Every later copy has the same conflict, so it needs no record. A digest can match again.
-        if proposal.is_conditional && earlier.has_fleet_change && proposal.roles_digest.is_none() {
+        if proposal.is_conditional
+            && self.history_fleet_version > base_version
+            && proposal.roles_digest.is_none()
+        {
             return Decision::Conflict;
         }
         let has_changed =
             |digest| self.catalog.compute_roles_digest(&proposal.changes) != Some(digest);
         let is_outdated = proposal.is_conditional
-            && (earlier.has_fleet_change || self.footprint.has_fleet_change)
+            && self.footprint.fleet_version > base_version
             && proposal.roles_digest.is_none_or(has_changed);
         let rejection = match self.apply_proposal(proposal, specs) {
             // The changes of this group may cancel each other, and then no later copy sees them.
@@ -188,13 +224,13 @@ impl Group<'_> {
                 let effect = next.compute_batch(&self.catalog);
                 if effect.is_empty() {
                     Decision::Unchanged
-                } else if is_rejected
-                    || earlier.overlaps_batch(&effect)
-                    || self.footprint.overlaps_batch(&effect)
-                {
+                } else if is_rejected || self.footprint.overlaps_batch(&effect, base_version) {
                     Decision::Conflict
                 } else {
                     self.footprint.add_batch(&effect);
+                    self.footprint
+                        .applied_ids
+                        .insert(proposal.id, version.next());
                     self.applied_ids.push(proposal.id);
                     next.version = version;
                     (self.catalog, self.change_count) = (next, change_count);
@@ -203,6 +239,9 @@ impl Group<'_> {
             }
         };
         if !is_rejected {
+            self.footprint
+                .rejected_ids
+                .insert(proposal.id, version.next());
             self.rejected_ids.push(proposal.id);
         }
         rejection

@@ -1,15 +1,20 @@
 //! The driver of [`Replacer`].
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::task::{JoinError, spawn_blocking};
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 use walbroker_catalog::Catalog;
 use walbroker_catalog::fleet::{
-    ROUND_INTERVAL, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer,
+    Probe, ROUND_INTERVAL, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer,
 };
 use walbroker_client::fleet::send_probe;
 use walbroker_client::internal::Clock;
@@ -17,6 +22,9 @@ use walbroker_health::Cause;
 use walbroker_service::{ProcessHealth, add_metric};
 
 use crate::peer_reader::PeerReader;
+
+/// A round waits no longer for an excluded node, which is usually dead.
+const EXCLUDED_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 
 const BLOCKER_LABELS: [(ReplacementBlocker, &str); 3] = [
     (ReplacementBlocker::TooManyMissing, "too_many_missing"),
@@ -63,13 +71,34 @@ impl ReplacementMetrics {
     }
 }
 
-/// Runs until it is dropped. A round scans every timeline, so it runs off the event loop's thread.
+/// Runs until it is dropped. A round can have 100,000 probes, so it has threads of its own.
 pub(crate) async fn replace_dead_nodes(
+    settings: ReplacementSettings,
+    peers: PeerReader,
+    metrics: ReplacementMetrics,
+    health: ProcessHealth,
+) -> anyhow::Result<()> {
+    let (_owner, cancellation) = oneshot::channel::<()>();
+    let run_thread = move || {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("replacement");
+        builder.enable_all().build()?.block_on(async {
+            tokio::select! {
+                () = run_rounds(settings, peers, metrics, health) => {}
+                _ = cancellation => {}
+            }
+        });
+        Ok(())
+    };
+    tokio::task::spawn_blocking(run_thread).await?
+}
+
+async fn run_rounds(
     settings: ReplacementSettings,
     mut peers: PeerReader,
     metrics: ReplacementMetrics,
     health: ProcessHealth,
-) -> Result<(), JoinError> {
+) {
     let (clock, mut replacer) = (Clock::start(), Replacer::new(peers.identity.node, settings));
     let (mut logged_status, mut has_sessions) = (ReplacementStatus::default(), false);
     loop {
@@ -83,40 +112,37 @@ pub(crate) async fn replace_dead_nodes(
         }
         tokio::time::sleep(ROUND_INTERVAL).await;
 
-        let (now, catalog) = (clock.now(), peers.catalog.get_catalog());
-        let (snapshot, probes);
-        (probes, snapshot, replacer) =
-            spawn_blocking(move || (replacer.begin_round(now, &catalog), catalog, replacer))
-                .await?;
+        let catalog = peers.catalog.get_catalog();
+        let probes = replacer.begin_round(clock.now(), &catalog);
         let reader = (!probes.is_empty()).then(|| peers.get_reader()).flatten();
         let Some(reader) = reader else {
             peers.close_sessions();
             has_sessions = false;
             continue;
         };
-        let results = join_all(probes.into_iter().map(|probe| send_probe(&reader, probe))).await;
+        let ask_node = async |probe: Probe| {
+            let answer = async { Some((probe, send_probe(&reader, probe).await.1.ok()?)) };
+            if catalog.get_quorum_generation(probe.0).is_excluded() {
+                return timeout(EXCLUDED_PROBE_TIMEOUT, answer).await.ok()?;
+            }
+            answer.await
+        };
+        let results = FuturesUnordered::from_iter(probes.into_iter().map(ask_node));
+        let answers: Vec<_> = results.filter_map(ready).collect().await;
         // A new session has answers before it has the load.
         if !std::mem::replace(&mut has_sessions, true) {
             continue;
         }
-        let answers: Vec<_> = (results.into_iter())
-            .filter_map(|(probe, result)| Some((probe, result.ok()?)))
-            .collect();
-        let loads: BTreeMap<_, _> = (answers.iter())
-            .map(|&((node, _), _)| (node, reader.get_node_load(node).unwrap_or_default()))
-            .collect();
-        let now = clock.now();
-        let finish_round = move || {
-            (
-                replacer.finish_round(now, &snapshot, answers, &loads),
-                replacer,
-            )
-        };
-        let changes;
-        (changes, replacer) = spawn_blocking(finish_round).await?;
+        let mut loads = BTreeMap::new();
+        for &((node, _), _) in &answers {
+            (loads.entry(node)).or_insert_with(|| reader.get_node_load(node).unwrap_or_default());
+        }
+        let changes = replacer.finish_round(clock.now(), &catalog, answers, &loads);
         if !changes.is_empty()
             && let Err(error) = (peers.catalog)
-                .commit_changes(|latest| Ok(latest.select_valid_changes(&changes)))
+                .commit_changes_from(peers.catalog.get_catalog(), |latest| {
+                    Ok(latest.select_valid_changes(&changes))
+                })
                 .await
         {
             tracing::warn!(%error, "cannot commit replica moves");

@@ -17,11 +17,17 @@ const MAX_PROPOSAL_AGE: u64 = 4096;
 /// A node whose commit has failed, or has taken this long, leaves the next ones to another node.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const FAILURE_PAUSE: Duration = Duration::from_secs(5);
+/// The loser of a race first reads the winner's batch, so it loses to a busy committer indefinitely.
+/// After this many losses in a row, it asks the others to pause.
+const MAX_LOSS_COUNT: u32 = 2;
+/// A pause lasts for this many times the duration of the last commit, unless another batch appears.
+const CONTENTION_PAUSE_FACTOR: u32 = 3;
 
 /// The result of a valid [`Proposal`].
 #[derive(Clone, Debug)]
 pub enum CommitOutcome {
-    /// This batch of the chain applies it, possibly with other proposals.
+    /// This batch of the chain applies it, possibly with other proposals. From another process, it is
+    /// only [`Proposal::extract_result`].
     Applied(Arc<Batch>),
     /// It has no effect on this version, and has none later.
     Unchanged(CatalogVersion),
@@ -90,6 +96,12 @@ pub(super) struct Committer {
     /// Those that wait for verification, each with its deadline.
     answers: Vec<(Answers, Instant)>,
     failure_time: Option<Instant>,
+    /// The races that this process has lost since it last won.
+    loss_count: u32,
+    /// The version of this process's last batch, when its commit has ended, and how long it took.
+    last_win: Option<(CatalogVersion, Instant, Duration)>,
+    /// [`ChainLog::contended_version`] at the end of the last pause.
+    served_version: CatalogVersion,
     /// The last batch that this process has created without reading it back.
     unread_id: Option<BatchId>,
 }
@@ -142,7 +154,9 @@ impl Committer {
             log.apply_pending_batches(log.get_last_version());
         }
         match log.get_pending_time() {
-            None if self.stage.is_none() => self.start_commit(now, log),
+            None if self.stage.is_none() && !self.is_yielding(now, log) => {
+                self.start_commit(now, log)
+            }
             Some(time) if now - time >= VERIFICATION_TIMEOUT => {
                 let error = ChainError::Unverified(log.get_last_version());
                 answer_waiters(log, self.queue.drain(..), &Err(error));
@@ -150,6 +164,19 @@ impl Committer {
             _ => {}
         }
         self.release_answers(now, log);
+    }
+
+    /// Returns whether the process leaves the next version to a committer that has lost to it.
+    fn is_yielding(&mut self, now: Instant, log: &ChainLog) -> bool {
+        let is_yielding = log.contended_version > self.served_version
+            && self.last_win.is_some_and(|(version, end_time, duration)| {
+                version == log.get_last_version()
+                    && now - end_time < (duration * CONTENTION_PAUSE_FACTOR).min(STALL_TIMEOUT)
+            });
+        if !is_yielding {
+            self.served_version = log.contended_version;
+        }
+        is_yielding
     }
 
     fn start_commit(&mut self, now: Instant, log: &mut ChainLog) {
@@ -293,7 +320,7 @@ impl Committer {
         log: &mut ChainLog,
         winner: Option<StoredBatch>,
     ) {
-        let Some((Stage::Creating(answers), _)) = self.stage.take() else {
+        let Some((Stage::Creating(answers), start_time)) = self.stage.take() else {
             panic!("the committer has requested no creation");
         };
         let winner_id = winner.ok_or(ChainError::CommitFailed).and_then(|winner| {
@@ -303,9 +330,15 @@ impl Committer {
         });
         self.failure_time = winner_id.is_err().then_some(now);
         if winner_id != Ok(answers.id) {
+            self.loss_count += u32::from(winner_id.is_ok());
+            if winner_id.is_ok() && self.loss_count >= MAX_LOSS_COUNT {
+                log.contended_version = log.contended_version.max(answers.version);
+            }
             let waiters = answers.results.into_iter().map(|(waiter, _)| waiter);
             return answer_waiters(log, waiters, &winner_id.map(|_| None));
         }
+        self.loss_count = 0;
+        self.last_win = Some((answers.version, now, now - start_time));
         if answers.has_unverified_waiter() {
             log.apply_pending_batches(answers.version);
         } else {

@@ -27,6 +27,8 @@ pub(super) struct ChainLog {
     pub(super) actions: Vec<ChainAction>,
     /// See [`super::CatalogChain::set_store_confirmed`].
     pub(super) is_store_confirmed: bool,
+    /// See [`super::ChainStatus::contended_version`].
+    pub(super) contended_version: CatalogVersion,
     /// The log node whose earlier processes may have left an unverified batch in the store.
     restarted_node: Option<NodeId>,
     nonce: u64,
@@ -49,6 +51,7 @@ impl ChainLog {
             node: None,
             actions: Vec::new(),
             is_store_confirmed: true,
+            contended_version: CatalogVersion(0),
             nonce,
             planned_count: 0,
             head,

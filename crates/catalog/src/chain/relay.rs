@@ -47,6 +47,8 @@ pub struct ChainStatus {
     pub is_isolated: bool,
     /// Its last read of the chain has failed, so a batch that it lacks may still be in its store.
     pub is_store_failing: bool,
+    /// The last version for which some committer has lost repeated races. Every process passes it on.
+    pub contended_version: CatalogVersion,
 }
 
 /// What the two ends of a link send each other.
@@ -151,7 +153,12 @@ impl Relay {
             return;
         };
         match message {
-            LinkMessage::Status(status) => link.status = Some(status),
+            LinkMessage::Status(status) => {
+                // A value of another history must not hide later ones.
+                let version = status.contended_version.min(log.get_last_version());
+                log.contended_version = log.contended_version.max(version);
+                link.status = Some(status);
+            }
             LinkMessage::Request(versions) => {
                 let relayed = log.get_recent_versions().start..=log.get_verified_version().0;
                 for version in relayed.filter(|version| versions.contains(version)) {
@@ -198,6 +205,7 @@ impl Relay {
             relayed_byte_count: log.get_recent_byte_count() as u32,
             is_isolated,
             is_store_failing,
+            contended_version: log.contended_version,
         };
         let is_due = self.announcement.as_ref().is_none_or(|(sent, time)| {
             *sent != status || (log.needs_verifier(now) && now - *time >= ANNOUNCEMENT_INTERVAL)

@@ -8,6 +8,7 @@ use walbroker_core::progress::{NodeLoad, Progress};
 use walbroker_core::{Instant, Lsn, MembershipVersion, NodeId, TimelineId};
 
 use super::joining_nodes::{CopySize, JoiningNodes};
+use super::move_window::MoveWindow;
 use super::replacement::is_excluded;
 use super::{FleetGoal, FleetProgress, FleetStatus, MoveLimits, UploadBarrier, iter_log_nodes};
 use crate::{Catalog, CatalogError, Change, NodeState, PlannedMove};
@@ -20,7 +21,7 @@ const JOINING_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const STAYING_FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Ends a move whose joining node answers but copies nothing, for example with a full disk.
 const COPY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// Planning scans every timeline several times.
+/// The pause after the plans have covered every timeline.
 const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Any answer about this timeline, a refusal included, shows that a node is alive.
 const LIVENESS_TIMELINE: TimelineId = TimelineId { high: 0, low: 0 };
@@ -101,7 +102,12 @@ pub struct Coordinator {
     /// The planned moves whose staying members this round probes.
     probed_moves: Vec<PlannedMove>,
     active_moves: BTreeMap<TimelineId, ActiveMove>,
+    window: MoveWindow,
+    /// The nodes that did not answer in the last round.
+    silent_nodes: FxHashSet<NodeId>,
     next_plan_time: Instant,
+    /// Where the next plan of a drain or a replacement starts.
+    next_plan_id: TimelineId,
     /// When the byte rate permits the next move.
     next_begin_time: Instant,
     joining_nodes: JoiningNodes,
@@ -123,7 +129,10 @@ impl Coordinator {
             planned_moves: VecDeque::new(),
             probed_moves: Vec::new(),
             active_moves: BTreeMap::new(),
+            window: MoveWindow::default(),
+            silent_nodes: FxHashSet::default(),
             next_plan_time: now,
+            next_plan_id: TimelineId::default(),
             next_begin_time: now,
             joining_nodes: JoiningNodes::default(),
             oversized_timeline: None,
@@ -167,12 +176,10 @@ impl Coordinator {
         if self.joining_nodes.expire_records(now, catalog) {
             self.planned_moves.clear();
         }
+        let window = self.window.advance_round(self.progress.finished_move_count);
         if !self.is_rate_limited(now) && !self.is_stalled(now) {
-            let free_count = self
-                .limits
-                .max_concurrent_moves
-                .get()
-                .saturating_sub(self.active_moves.len());
+            let max_count = window.min(self.limits.max_concurrent_moves.get());
+            let free_count = max_count.saturating_sub(self.active_moves.len());
             self.probed_moves = self
                 .planned_moves
                 .drain(..free_count.min(self.planned_moves.len()))
@@ -180,7 +187,13 @@ impl Coordinator {
         }
         let liveness = iter_log_nodes(catalog).map(|node| (node.id, LIVENESS_TIMELINE));
         let moving = self.active_moves.iter().flat_map(|(&timeline, active)| {
-            let nodes = active.members.into_iter().chain([active.joining]);
+            // The liveness probe shows when a dead node returns.
+            let is_dead = |node| self.silent_nodes.contains(&node) && is_excluded(catalog, node);
+            let members = active
+                .members
+                .into_iter()
+                .filter(move |&node| !is_dead(node));
+            let nodes = members.chain([active.joining]);
             nodes.map(move |node| (node, timeline))
         });
         let staying = self
@@ -198,11 +211,11 @@ impl Coordinator {
         answers: impl IntoIterator<Item = (Probe, ProbeAnswer)>,
     ) -> Result<Vec<Change>, CatalogError> {
         let answers = Answers::from_iter(answers);
-        let unreachable_nodes: Vec<_> = iter_log_nodes(catalog)
-            .map(|node| node.id)
-            .filter(|&node| {
-                is_excluded(catalog, node) || !answers.contains_key(&(node, LIVENESS_TIMELINE))
-            })
+        let log_nodes = || iter_log_nodes(catalog).map(|node| node.id);
+        let is_silent = |node: &NodeId| !answers.contains_key(&(*node, LIVENESS_TIMELINE));
+        self.silent_nodes = log_nodes().filter(is_silent).collect();
+        let unreachable_nodes: Vec<_> = log_nodes()
+            .filter(|node| is_excluded(catalog, *node) || is_silent(node))
             .collect();
         if unreachable_nodes != self.progress.unreachable_nodes {
             self.progress.unreachable_nodes = unreachable_nodes;
@@ -272,7 +285,7 @@ impl Coordinator {
             }
             false
         });
-        for spec in catalog.iter_timelines() {
+        for spec in catalog.iter_moving_timelines() {
             if let Some(replacement) = spec.membership.replacement {
                 self.active_moves.entry(spec.id).or_insert(ActiveMove {
                     version: spec.membership.version,
@@ -394,12 +407,17 @@ impl Coordinator {
         let unreachable_nodes = &self.progress.unreachable_nodes;
         let is_available = |node| unreachable_nodes.binary_search(&node).is_err();
         let (mut moves, mut timelines) = (Vec::new(), FxHashSet::default());
+        let leaving_nodes = match &self.goal {
+            FleetGoal::Drain(nodes) => catalog.select_inactive_nodes(nodes),
+            FleetGoal::Replace(nodes) => nodes.clone(),
+            FleetGoal::Rebalance => Vec::new(),
+        };
+        let candidates = catalog.list_move_candidates(&leaving_nodes, self.next_plan_id);
         for filter in self.joining_nodes.list_filters() {
             let may_join = |timeline, node| self.joining_nodes.may_join(filter, timeline, node);
             let plan = match &self.goal {
-                FleetGoal::Drain(nodes) => catalog.plan_drain(nodes, is_available, may_join)?,
-                FleetGoal::Replace(nodes) => {
-                    catalog.plan_replacement(nodes, is_available, may_join)?
+                FleetGoal::Drain(_) | FleetGoal::Replace(_) => {
+                    catalog.plan_candidates(&candidates, is_available, may_join)?
                 }
                 // A second plan would close the same gaps again, with other timelines.
                 FleetGoal::Rebalance if !moves.is_empty() => break,
@@ -433,7 +451,10 @@ impl Coordinator {
             self.progress.status = FleetStatus::Complete;
         }
         self.planned_moves = moves.into();
-        self.next_plan_time = now + PLAN_INTERVAL;
+        self.next_plan_id = candidates.next_id.unwrap_or_default();
+        if candidates.next_id.is_none() {
+            self.next_plan_time = now + PLAN_INTERVAL;
+        }
         Ok(())
     }
 
@@ -463,11 +484,10 @@ fn find_verified_progress(answers: &Answers, probe: Probe) -> Option<&Progress> 
 
 /// Returns how many replicas `nodes` keep after the moves in progress, and how many shards they own.
 fn count_replicas_and_shards(catalog: &Catalog, nodes: &[NodeId]) -> (usize, usize) {
-    let members = catalog
-        .iter_timelines()
-        .flat_map(|spec| spec.membership.get_target_members());
+    let mut counts = catalog.count_target_replicas();
+    counts.retain(|node, _| nodes.contains(node));
     (
-        members.filter(|member| nodes.contains(member)).count(),
+        counts.into_values().sum(),
         catalog
             .iter_shards()
             .filter(|shard| nodes.contains(&shard.owner))

@@ -7,6 +7,7 @@
 mod coordinator;
 mod joining_nodes;
 mod lost_disks;
+mod move_window;
 mod replacement;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ pub enum FleetGoal {
 /// The limits of one [`Coordinator`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MoveLimits {
+    /// A coordinator starts with at most 256, and raises that while its moves finish promptly.
     pub max_concurrent_moves: NonZeroUsize,
     /// Paces the start of moves by the retained bytes of their timelines.
     pub max_bytes_per_second: NonZeroU64,
@@ -51,7 +53,7 @@ pub struct MoveLimits {
 impl Default for MoveLimits {
     fn default() -> Self {
         Self {
-            max_concurrent_moves: const { NonZeroUsize::new(256).unwrap() },
+            max_concurrent_moves: const { NonZeroUsize::new(32_768).unwrap() },
             max_bytes_per_second: const { NonZeroU64::new(128 << 20).unwrap() },
             stall_timeout: Duration::from_secs(120),
         }

@@ -142,8 +142,12 @@ impl Row<'_> {
     }
 
     #[inline]
+    pub(crate) fn get_members(self) -> [NodeId; 3] {
+        MEMBERS.map(|column| NodeId(self.get_value(column) as u32))
+    }
+
+    #[inline]
     pub(crate) fn to_spec(self) -> TimelineSpec {
-        let get_node = |column| NodeId(self.get_value(column) as u32);
         let get_moving_node = |column| Some(NodeId(self.get_value(column).checked_sub(1)? as u32));
         let shift = self.get_value(SEGMENT_SHIFT) as u32;
         TimelineSpec {
@@ -153,12 +157,12 @@ impl Row<'_> {
             start_lsn: Lsn(self.get_value(START_SEGMENT).rotate_left(shift)),
             membership: Membership {
                 version: MembershipVersion(self.get_value(MEMBERSHIP_VERSION) as u32),
-                members: MEMBERS.map(get_node),
+                members: self.get_members(),
                 replacement: get_moving_node(LEAVING)
                     .zip(get_moving_node(JOINING))
                     .map(|(leaving, joining)| Replacement { leaving, joining }),
             },
-            first_uploader: get_node(FIRST_UPLOADER),
+            first_uploader: NodeId(self.get_value(FIRST_UPLOADER) as u32),
             consumer: self.get_consumer(),
         }
     }

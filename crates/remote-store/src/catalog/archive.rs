@@ -12,7 +12,7 @@ use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
 const ARCHIVES_PREFIX: &str = "catalog/tombstones/";
-const BLOCK_BYTES: usize = ARCHIVE_BLOCK_ID_COUNT * size_of::<u128>() + size_of::<u64>();
+pub(super) const BLOCK_BYTES: usize = ARCHIVE_BLOCK_ID_COUNT * size_of::<u128>() + size_of::<u64>();
 const MAX_PARALLEL_READS: usize = 64;
 
 /// The key ends in the format version, because a ranged read would not see a header.
@@ -27,7 +27,7 @@ fn compute_checksum(archive: &TombstoneArchive, index: usize, payload: &[u8]) ->
     xxh3_64_with_seed(payload, archive.nonce ^ index as u64).to_le_bytes()
 }
 
-fn decode_block(
+pub(super) fn decode_block(
     archive: &TombstoneArchive,
     index: usize,
     block: &[u8],
@@ -43,6 +43,24 @@ fn decode_block(
     Ok((payload.as_chunks().0.iter())
         .map(|bytes| u128::from_be_bytes(*bytes).into())
         .collect())
+}
+
+/// Returns those of `timelines` that only `archive` can know, by the block that would have them.
+pub(super) fn group_by_block(
+    catalog: &Catalog,
+    archive: &TombstoneArchive,
+    timelines: Vec<TimelineId>,
+) -> BTreeMap<usize, Vec<TimelineId>> {
+    let mut blocks = BTreeMap::<_, Vec<_>>::new();
+    for timeline in timelines {
+        if catalog.get_timeline(timeline).is_none()
+            && !catalog.is_deleted(timeline)
+            && let Some(index) = archive.find_block(timeline)
+        {
+            blocks.entry(index).or_default().push(timeline);
+        }
+    }
+    blocks
 }
 
 /// Returns the ids in `content`, which is the whole object of `archive`.
@@ -90,15 +108,7 @@ impl RemoteStore {
         let Some(archive) = catalog.get_archive() else {
             return Ok(Vec::new());
         };
-        let mut blocks = BTreeMap::<_, Vec<_>>::new();
-        for timeline in timelines {
-            if catalog.get_timeline(timeline).is_none()
-                && !catalog.is_deleted(timeline)
-                && let Some(index) = archive.find_block(timeline)
-            {
-                blocks.entry(index).or_default().push(timeline);
-            }
-        }
+        let blocks = group_by_block(catalog, archive, timelines);
         let key = &format_key(archive);
         let lookups = stream::iter(blocks).map(|(index, mut timelines)| async move {
             let offset = (index * BLOCK_BYTES) as u64;

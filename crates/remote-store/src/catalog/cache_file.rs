@@ -14,6 +14,8 @@ use crate::StoreError;
 
 /// One thread decodes about this much at a time.
 const GROUP_BYTES: usize = 1 << 20;
+/// A rewrite syncs after this many bytes.
+const SYNC_BYTES: usize = 8 << 20;
 const THREAD_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -117,7 +119,7 @@ pub(super) fn write_cache(path: &Path, catalog: &Catalog) -> io::Result<(File, C
     let mut records = Vec::new();
     for part in catalog.iter_snapshot_parts() {
         append_record(&encode_batch(&part), &mut records);
-        if records.len() >= GROUP_BYTES {
+        if records.len() >= SYNC_BYTES {
             size.snapshot_bytes += write_records(&mut file, &std::mem::take(&mut records))?;
         }
     }

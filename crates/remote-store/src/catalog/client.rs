@@ -223,7 +223,7 @@ impl CatalogClient {
         Ok(catalog)
     }
 
-    /// Atomically commits `changes` on whatever is the latest version, and returns the batch that
+    /// Atomically commits `changes` on whatever is the latest version, and returns at least the nodes of the batch that
     /// applies them, unless they have no effect. It shares a commit with concurrent changes to other
     /// nodes and timelines, and needs no timeline in this client's catalog.
     pub async fn commit_unconditionally(

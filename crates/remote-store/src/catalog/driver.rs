@@ -13,11 +13,16 @@ use walbroker_catalog::chain::{
 use walbroker_core::Instant;
 
 use super::follower::CatalogFollower;
+use super::hedging::RequestHedger;
 use crate::StoreError;
 use crate::blocking::{ENCODED_TIMELINE_BYTES, run_work};
 
 /// Bounds the delay between an input and the actions that it causes.
 const MAX_INPUTS_PER_STEP: usize = 4096;
+
+/// A larger request is slow for its size, and is not hedged.
+const MAX_HEDGED_TIMELINES: usize = 4096;
+const MAX_HEDGED_LOOKUPS: usize = 16;
 
 /// An operation on the driver.
 pub(super) struct Input {
@@ -48,6 +53,8 @@ pub(super) struct ChainDriver {
     follower: Arc<CatalogFollower>,
     start_time: tokio::time::Instant,
     store_requests: JoinSet<Input>,
+    read_hedger: RequestHedger,
+    write_hedger: RequestHedger,
     read_error: Option<StoreError>,
     commit_error: Option<StoreError>,
 }
@@ -67,6 +74,8 @@ impl ChainDriver {
             follower,
             start_time: tokio::time::Instant::now(),
             store_requests: JoinSet::new(),
+            read_hedger: RequestHedger::default(),
+            write_hedger: RequestHedger::default(),
             read_error: None,
             commit_error: None,
         }
@@ -157,10 +166,22 @@ impl ChainDriver {
                 versions,
                 timelines,
             } => {
+                let (follower, hedger) = (self.follower.clone(), self.read_hedger.clone());
                 let request = async move {
-                    store
-                        .read_commit_inputs(&catalog, versions, timelines)
-                        .await
+                    let copied = follower.find_copied_tombstones(&catalog, &timelines).await;
+                    let timelines = if copied.is_some() {
+                        Vec::new()
+                    } else {
+                        timelines
+                    };
+                    let is_small = timelines.len() <= MAX_HEDGED_LOOKUPS && versions.is_empty();
+                    let read =
+                        || store.read_commit_inputs(&catalog, versions.clone(), timelines.clone());
+                    let mut inputs = hedger.run_request(is_small, read).await?;
+                    inputs
+                        .archived_timelines
+                        .extend(copied.into_iter().flatten());
+                    Ok(inputs)
                 };
                 self.start_request(
                     request,
@@ -175,8 +196,15 @@ impl ChainDriver {
                 batch,
                 needs_read_back,
             } => {
+                let hedger = self.write_hedger.clone();
+                // A second write to a directory would wait for the same disk.
+                let is_small = batch.estimate_work() <= MAX_HEDGED_TIMELINES
+                    && store.get_directory().is_none();
                 self.start_request(
-                    async move { store.create_batch(batch, needs_read_back).await },
+                    async move {
+                        let create = || store.create_batch(batch.clone(), needs_read_back);
+                        hedger.run_request(is_small, create).await
+                    },
                     estimate_work,
                     |driver, result| {
                         let winner = driver.finish_commit_step(result);

@@ -55,6 +55,8 @@ pub struct CatalogFollower {
     pub(super) sweeps: Option<Arc<Mutex<SweepQueue>>>,
     /// The garbage of the head that `sweeps` lacks.
     new_garbage: Mutex<Vec<(Garbage, usize)>>,
+    pub(super) cache_directory: Option<PathBuf>,
+    pub(super) archive_copy_lock: Arc<tokio::sync::Mutex<()>>,
     /// Unset for a client.
     node: OnceLock<NodeId>,
     pub(super) archiver: Archiver,
@@ -69,6 +71,7 @@ impl CatalogFollower {
         log_node: Option<NodeId>,
         cache_directory: Option<PathBuf>,
     ) -> Result<(Arc<Self>, watch::Receiver<Arc<Catalog>>), StoreError> {
+        let directory = cache_directory.clone();
         let (cached, cache, sweeps) = run_blocking(move || {
             let sweeps = cache_directory.as_deref().map(SweepQueue::open);
             let mut cache =
@@ -111,6 +114,8 @@ impl CatalogFollower {
             cache: Mutex::new(cache),
             sweeps: sweeps.map(|queue| Arc::new(Mutex::new(queue))),
             new_garbage: Mutex::default(),
+            cache_directory: directory,
+            archive_copy_lock: Arc::default(),
             node: OnceLock::new(),
             archiver: Archiver::default(),
             committers: OnceLock::new(),

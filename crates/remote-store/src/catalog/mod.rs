@@ -23,6 +23,7 @@ cfg_if::cfg_if! {
         mod deletion_log;
         mod driver;
         mod follower;
+        mod hedging;
         mod node_comparison;
         mod recovery;
         mod snapshots;

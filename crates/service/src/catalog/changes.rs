@@ -97,7 +97,8 @@ fn create_response(
                 response.timelines = specs.iter().map(Into::into).collect();
             }
             ChangeRoute::Forwarded(max_level) | ChangeRoute::Local(max_level) => {
-                response.batch = encode_batch_for_reader(batch, max_level);
+                response.batch =
+                    encode_batch_for_reader(&proposal.extract_result(batch), max_level);
             }
         }
     }

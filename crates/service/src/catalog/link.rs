@@ -122,6 +122,7 @@ fn encode_status(status: &ChainStatus) -> ChainUpdate {
         relayed_byte_count: status.relayed_byte_count,
         is_isolated: status.is_isolated,
         is_store_failing: Some(status.is_store_failing),
+        contended_version: status.contended_version.0,
         ..ChainUpdate::default()
     }
 }
@@ -150,5 +151,6 @@ async fn decode_update(update: ChainUpdate) -> Result<LinkMessage, Status> {
         relayed_byte_count: update.relayed_byte_count,
         is_isolated: update.is_isolated,
         is_store_failing: update.is_store_failing(),
+        contended_version: CatalogVersion(update.contended_version),
     }))
 }

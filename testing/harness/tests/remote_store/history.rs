@@ -37,6 +37,39 @@ async fn expect_deleted(client: &CatalogClient, id: u128) {
 }
 
 #[tokio::test]
+async fn committer_with_an_intact_copy_of_the_archive_reads_no_block_from_the_store() {
+    let fixture = Fixture::new();
+    let count = MAX_TOMBSTONE_COUNT as u128 + 10;
+    let administrator = create_cluster(&fixture.open_store("test")).await;
+    churn_timelines(&administrator, 1..count + 1).await;
+    let directory = fixture.directory.path().join("cache");
+    let store = fixture.open_store("node");
+    let node = CatalogClient::open(store, CatalogScope::All, Some(directory.clone()));
+    let (node, path) = (node.await.unwrap(), directory.join("tombstones"));
+    tokio::spawn(node.clone().maintain_archive_copy(directory));
+    crate::fixture::wait_until("the copy exists", async || path.exists()).await;
+    for (is_damaged, new_id) in [(false, count + 1), (true, count + 2)] {
+        if is_damaged {
+            let mut content = std::fs::read(&path).unwrap();
+            let offset = content.len() - 20;
+            content[offset] ^= 1;
+            std::fs::write(&path, content).unwrap();
+        }
+        fixture.service.take_records();
+        for id in [1, 1024, 1025, count] {
+            expect_deleted(&node, id).await;
+        }
+        let requests = build_requests(new_id..new_id + 1);
+        node.create_timelines(&requests).await.unwrap();
+        let mut records = fixture.service.take_records().into_iter();
+        assert_eq!(
+            records.any(|record| record.key.contains("tombstones")),
+            is_damaged
+        );
+    }
+}
+
+#[tokio::test]
 async fn archived_tombstones_leave_the_catalog_and_still_apply() {
     let fixture = Fixture::new();
     let store = fixture.open_store("test");

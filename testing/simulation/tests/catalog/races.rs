@@ -20,32 +20,33 @@ pub(crate) fn propose_creation(world: &mut World, index: usize) -> u128 {
     id
 }
 
+/// The two committers have no link, so the loser's request for a pause passes through another node.
 #[test]
-fn known_issue_busy_committer_starves_another_committer() {
-    let mut world = World::new(0);
-    world.store_latency = Some(Duration::from_millis(60));
-    let head = world.create_cluster();
-    for index in 0..3 {
-        world.start_process(index, Some(NodeId(index as u32)), head.clone());
-    }
-    world.open_ring(3);
-    let run_load = |world: &mut World, proposal_count| {
-        for _ in 0..proposal_count {
-            propose_creation(world, 0);
-            world.advance_time(Duration::from_millis(100));
+fn busy_committer_leaves_a_version_to_another_committer() {
+    for seed in 0..20 {
+        let mut world = World::new(seed);
+        world.store_latency = Some(Duration::from_millis(60));
+        let head = world.create_cluster();
+        for index in 0..6 {
+            world.start_process(index, Some(NodeId(index as u32)), head.clone());
         }
-    };
-    run_load(&mut world, 10);
-    let id = propose_creation(&mut world, 1);
-    run_load(&mut world, 150);
-    let shows = world.paths.contains("lost_race") && !world.checker.answered_ids.contains(&id);
-    // The proposal commits once the load has ended.
-    world.advance_time(Duration::from_secs(2));
-    assert!(world.checker.answered_ids.contains(&id));
-    let head = world.processes[1].chain.get_head();
-    assert!(head.get_timeline(id.into()).is_some());
-    assert!(
-        shows,
-        "known issue no longer shows: a committer wins a race within 15 s beside a busy one; remove it from docs/known-issues.md and invert this test"
-    );
+        world.open_ring(6);
+        let run_load = |world: &mut World, proposal_count| {
+            let propose = |_| {
+                let id = propose_creation(world, 0);
+                world.advance_time(Duration::from_millis(100));
+                id
+            };
+            Vec::from_iter((0..proposal_count).map(propose))
+        };
+        run_load(&mut world, 10 + seed);
+        let id = propose_creation(&mut world, 3);
+        let competing_ids = run_load(&mut world, 30);
+        assert!(world.checker.answered_ids.contains(&id), "seed {seed}");
+        let head = world.processes[3].chain.get_head();
+        assert!(head.get_timeline(id.into()).is_some());
+        run_load(&mut world, 15);
+        let is_answered = |id| world.checker.answered_ids.contains(id);
+        assert!(competing_ids.iter().all(is_answered), "seed {seed}");
+    }
 }

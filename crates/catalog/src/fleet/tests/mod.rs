@@ -1,4 +1,5 @@
 mod full_nodes;
+mod large_fleets;
 mod member_failures;
 mod replacement;
 
