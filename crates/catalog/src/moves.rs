@@ -23,7 +23,7 @@ pub struct PlannedMove {
 /// The timelines of one range of ids that have a member among some nodes, and no move in progress.
 pub(crate) struct MoveCandidates {
     nodes: FxHashSet<NodeId>,
-    specs: Vec<TimelineSpec>,
+    pub(crate) specs: Vec<TimelineSpec>,
     /// Where the next range starts, unless this one is the last.
     pub(crate) next_id: Option<TimelineId>,
 }

@@ -101,7 +101,7 @@ impl Catalog {
     }
 
     /// Iterates in id order over the parts, none of which is empty.
-    pub fn iter_snapshot_parts(&self) -> impl Iterator<Item = Batch> + Send + use<> {
+    pub fn iter_snapshot_parts(&self) -> impl Iterator<Item = Batch> + Send + Sync + use<> {
         let (catalog, mut first_id) = (self.clone(), Some(TimelineId::default()));
         std::iter::from_fn(move || {
             let mut specs = catalog.iter_timelines_from(first_id?);

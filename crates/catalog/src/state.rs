@@ -10,7 +10,7 @@ use walbroker_core::{
 };
 
 use super::tables::Tables;
-use super::timeline_table::TimelineTable;
+use super::timeline_table::{TimelineCounts, TimelineTable};
 use super::{
     ConsumerSpec, FollowerTable, NodeSpec, NodeState, ShardSpec, TimelineSpec, TombstoneArchive,
 };
@@ -74,6 +74,8 @@ pub struct Catalog {
     pub(super) unrecorded_version: CatalogVersion,
     pub(super) archive: Option<Arc<TombstoneArchive>>,
     pub(super) timelines: TimelineTable,
+    /// See [`Self::import_counts`].
+    pub(super) imported_counts: Option<Arc<TimelineCounts>>,
 }
 
 impl Catalog {
@@ -235,39 +237,28 @@ impl Catalog {
         self.tombstones.contains_key(&timeline)
     }
 
+    fn get_counts(&self) -> &TimelineCounts {
+        (self.imported_counts.as_deref()).unwrap_or(self.timelines.get_counts())
+    }
+
     /// Returns the number of timelines in scope.
     pub fn get_timeline_count(&self) -> usize {
-        self.timelines.get_counts().total
+        self.get_counts().total
     }
 
     /// Returns the number of timelines in scope of which `node` is a member or the joining node.
     pub fn get_replica_count(&self, node: NodeId) -> usize {
-        *self
-            .timelines
-            .get_counts()
-            .by_replica
-            .get(&node)
-            .unwrap_or(&0)
+        *self.get_counts().by_replica.get(&node).unwrap_or(&0)
     }
 
     /// Returns the number of timelines in scope whose `first_uploader` is `node`.
     pub fn get_first_uploader_count(&self, node: NodeId) -> usize {
-        *self
-            .timelines
-            .get_counts()
-            .by_first_uploader
-            .get(&node)
-            .unwrap_or(&0)
+        *self.get_counts().by_first_uploader.get(&node).unwrap_or(&0)
     }
 
     /// Returns the number of timelines in scope that belong to `shard`.
     pub fn get_shard_timeline_count(&self, shard: ShardId) -> usize {
-        *self
-            .timelines
-            .get_counts()
-            .by_shard
-            .get(&shard)
-            .unwrap_or(&0)
+        *self.get_counts().by_shard.get(&shard).unwrap_or(&0)
     }
 
     /// Returns the number of timelines in scope that a log node holds or a page server consumes.

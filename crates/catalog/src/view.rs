@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashSet;
-use walbroker_core::{CatalogVersion, TenantId, TimelineId};
+use walbroker_core::{CatalogVersion, NodeId, TenantId, TimelineId};
 
-use super::{Batch, Catalog};
+use super::{Batch, Catalog, ConsumerSpec, Listing, TimelinePage};
+
+/// So few lookups cost less than the difference of two versions.
+const MAX_POLLED_SELECTION_SIZE: usize = 32;
 
 /// Follows the whole catalog on behalf of one client, at a cost that depends only on the changes.
 #[derive(Clone, Debug)]
@@ -16,6 +19,8 @@ pub struct CatalogView {
     selection: Option<FxHashSet<TimelineId>>,
     /// Also selects the timeline of each present and future database that matches it.
     pool: Option<String>,
+    /// Also selects their present and future timelines.
+    consumers: Vec<ConsumerSpec>,
     source: Catalog,
     /// It has timelines only if it can share all of them with `source`.
     visible: Catalog,
@@ -32,6 +37,7 @@ impl CatalogView {
             tenant,
             selection: Some(FxHashSet::default()),
             pool: None,
+            consumers: Vec::new(),
             source: source.clone(),
             visible: Catalog::new(source.cluster),
             sent: Catalog::default(),
@@ -53,7 +59,11 @@ impl CatalogView {
 
     /// Returns about how many timelines [`Self::advance_source`] visits.
     pub fn estimate_work(&self, source: &Catalog) -> usize {
-        let selected_count = self.selection.as_ref().map_or(usize::MAX, FxHashSet::len);
+        let selection = self
+            .selection
+            .as_ref()
+            .filter(|_| self.consumers.is_empty());
+        let selected_count = selection.map_or(usize::MAX, FxHashSet::len);
         estimate_changes(source, &self.source).min(selected_count)
     }
 
@@ -93,8 +103,56 @@ impl CatalogView {
         }
     }
 
+    /// Selects every present and future timeline of the external consumer `node`.
+    pub fn select_consumer(&mut self, node: NodeId) {
+        let consumer = ConsumerSpec::External(node);
+        if !self.has_all_timelines() && !self.consumers.contains(&consumer) {
+            self.consumers.push(consumer);
+            for spec in self.source.clone().iter_consumer_timelines(consumer) {
+                self.report_timeline(spec.id, false);
+            }
+        }
+    }
+
+    /// Returns the number of selected consumers.
+    pub fn get_consumer_count(&self) -> usize {
+        self.consumers.len()
+    }
+
+    /// Selects the timelines of `listing`, and returns the first id of the next page if there is one.
+    pub fn select_listing(&mut self, listing: Listing) -> Option<TimelineId> {
+        let (source, tenant) = (&self.source, self.tenant);
+        let is_above = |max_count| {
+            source.get_timeline_count() > max_count
+                && tenant.is_none_or(|tenant| {
+                    let table = &source.timelines;
+                    let mut specs = table.iter_selected(0.into(), |row| row.get_tenant() == tenant);
+                    specs.nth(max_count).is_some()
+                })
+        };
+        let (specs, next_id) = match listing {
+            Listing::UpTo(max_count) if is_above(max_count) => return None,
+            Listing::Page(page) if tenant.is_some() && page.tenant.or(tenant) != tenant => {
+                return None;
+            }
+            Listing::Page(page) => source.list_page(TimelinePage {
+                tenant: page.tenant.or(tenant),
+                ..page
+            }),
+            Listing::Summary if tenant.is_none() => (source.list_summary_timelines(), None),
+            Listing::All | Listing::UpTo(_) | Listing::Summary => {
+                self.select_all_timelines();
+                return None;
+            }
+        };
+        for spec in specs {
+            self.select_timeline(spec.id);
+        }
+        next_id
+    }
+
     /// Selects every present and future timeline.
-    pub fn select_all_timelines(&mut self) {
+    pub(super) fn select_all_timelines(&mut self) {
         if self.selection.take().is_none() {
             return;
         }
@@ -136,7 +194,11 @@ impl CatalogView {
         visible.tables.copy_fleet(&source.tables, self.tenant);
         let mut changed = source.tables.list_changed_timelines(&previous.tables);
         match &self.selection {
-            Some(selection) if selection.len() <= estimate_changes(source, &previous) => {
+            Some(selection)
+                if self.consumers.is_empty()
+                    && selection.len()
+                        <= estimate_changes(source, &previous).max(MAX_POLLED_SELECTION_SIZE) =>
+            {
                 changed.extend(
                     selection
                         .iter()
@@ -147,8 +209,18 @@ impl CatalogView {
         }
         for timeline in changed {
             let was_visible = self.is_visible(&previous, timeline);
-            let is_selected = match &self.selection {
-                Some(selection) => selection.contains(&timeline),
+            let [had_consumer, has_consumer] = [&previous, source].map(|catalog| {
+                !self.consumers.is_empty()
+                    && (catalog.get_timeline(timeline))
+                        .is_some_and(|spec| self.consumers.contains(&spec.consumer))
+            });
+            let is_selected = match &mut self.selection {
+                // The client keeps the timeline, so it needs its later changes too.
+                Some(selection) if had_consumer && !has_consumer && was_visible => {
+                    selection.insert(timeline);
+                    true
+                }
+                Some(selection) => has_consumer || selection.contains(&timeline),
                 None => was_visible || self.is_visible(source, timeline),
             };
             if is_selected {
@@ -171,10 +243,17 @@ impl CatalogView {
         is_unrestricted && self.unsent.is_empty() && self.sent.version == CatalogVersion(0)
     }
 
-    /// Replaces [`Self::take_batch`] for a caller that already has the snapshot that is due.
-    pub fn skip_snapshot(&mut self) {
-        assert!(self.is_snapshot_due());
+    /// Returns whether the view is the whole source, and the client has not received that yet.
+    pub fn is_source_unsent(&self) -> bool {
+        self.selection.is_none() && self.tenant.is_none() && self.sent.get_timeline_count() == 0
+    }
+
+    /// Replaces [`Self::take_batch`] for a caller that sends a snapshot of the result.
+    pub fn take_source(&mut self) -> Catalog {
+        assert!(self.is_source_unsent());
+        self.unsent.clear();
         self.sent = self.visible.clone();
+        self.sent.clone()
     }
 
     /// Returns the difference from the batches taken before. Without `is_required`, it returns
@@ -240,6 +319,83 @@ mod tests {
     use super::*;
     use crate::testing::{build_catalog, create_timelines};
     use crate::{Change, ConsumerSpec, TimelineRequest};
+
+    fn create_timeline(catalog: &mut Catalog, id: u128, tenant: u32, consumer: u32) {
+        let request = TimelineRequest {
+            tenant: TenantId(tenant),
+            consumer: Some(ConsumerSpec::External(NodeId(consumer))),
+            ..TimelineRequest::new(id.into())
+        };
+        create_timelines(catalog, &[request]).unwrap();
+    }
+
+    /// Returns the ids that the next batch changes and removes.
+    fn take_ids(view: &mut CatalogView) -> [Vec<u128>; 2] {
+        let batch = view.take_batch(true).unwrap();
+        let changed = batch.timelines.iter().map(|spec| spec.id.into());
+        [
+            changed.collect(),
+            batch
+                .removed_timelines
+                .into_iter()
+                .map(Into::into)
+                .collect(),
+        ]
+    }
+
+    #[test]
+    fn view_follows_a_consumer_within_its_tenant() {
+        let mut catalog = build_catalog(3, 3, 1, 0);
+        for (id, tenant, consumer) in [(1, 1, 5000), (2, 1, 5001), (3, 2, 5000)] {
+            create_timeline(&mut catalog, id, tenant, consumer);
+        }
+        let mut view = CatalogView::new(&catalog, Some(TenantId(1)));
+        view.select_consumer(NodeId(5000));
+        assert_eq!(take_ids(&mut view), [vec![1], vec![]]);
+        for (id, tenant, consumer) in [(4, 1, 5000), (5, 1, 5001), (6, 2, 5000)] {
+            create_timeline(&mut catalog, id, tenant, consumer);
+        }
+        let set_consumer = |id: u128, node| Change::SetConsumer {
+            timeline: id.into(),
+            node: Some(NodeId(node)),
+        };
+        catalog
+            .apply_changes([set_consumer(1, 5001), set_consumer(2, 5000)])
+            .unwrap();
+        view.advance_source(&catalog);
+        assert_eq!(take_ids(&mut view), [vec![1, 2, 4], vec![]]);
+        let deletions = (1..=6).map(|id| Change::DeleteTimeline(id.into()));
+        catalog.apply_changes(deletions).unwrap();
+        view.advance_source(&catalog);
+        assert_eq!(take_ids(&mut view), [vec![], vec![1, 2, 4]]);
+    }
+
+    #[test]
+    fn listing_shows_a_tenant_nothing_of_another() {
+        let mut catalog = build_catalog(3, 3, 1, 0);
+        for id in 1..=6 {
+            create_timeline(&mut catalog, id, id as u32 % 2, 5000);
+        }
+        let build_page = |tenant: Option<u32>| {
+            Listing::Page(TimelinePage {
+                tenant: tenant.map(TenantId),
+                max_count: 2,
+                ..TimelinePage::default()
+            })
+        };
+        for (listing, expected, next_id) in [
+            (build_page(None), vec![1, 3], Some(5.into())),
+            (build_page(Some(0)), vec![], None),
+            (Listing::UpTo(2), vec![], None),
+            (Listing::UpTo(3), vec![1, 3, 5], None),
+            (Listing::Summary, vec![1, 3, 5], None),
+        ] {
+            let mut view = CatalogView::new(&catalog, Some(TenantId(1)));
+            assert_eq!(view.select_listing(listing), next_id);
+            assert_eq!(view.has_all_timelines(), expected.len() == 3);
+            assert_eq!(take_ids(&mut view), [expected, vec![]]);
+        }
+    }
 
     #[test]
     fn view_shows_a_consumer_change_that_leaves_the_timeline_equal() {

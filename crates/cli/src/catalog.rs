@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::anyhow;
-use walbroker_catalog::Catalog;
+use walbroker_catalog::{Catalog, Listing};
 use walbroker_client::{Client, ClientSettings};
 use walbroker_remote_store::{CatalogClient, StoreError};
 
-/// Opens the catalog with every timeline that the caller may see.
+/// Opens the catalog for a change of the fleet, which looks up the timelines that it needs.
 pub(crate) async fn open_catalog(settings: &ClientSettings) -> anyhow::Result<CatalogClient> {
-    let client = Client::connect(settings).await?;
+    let client = Client::connect_with_listing(settings, Listing::Summary).await?;
     let catalog = client.get_catalog_client().clone();
     // A load from the store is not compared with the version of the nodes.
     catalog.compare_with_nodes().await?;
@@ -26,12 +26,12 @@ pub(crate) struct ListingArguments {
 }
 
 impl ListingArguments {
-    /// Does [`read_catalog`], unless the arguments permit an outdated listing.
-    pub(crate) async fn read_catalog(&self) -> anyhow::Result<Arc<Catalog>> {
+    /// Does [`read_listing`], unless the arguments permit an outdated listing.
+    pub(crate) async fn read_listing(&self, listing: Listing) -> anyhow::Result<CatalogClient> {
         if self.allow_stale {
-            return read_stale_catalog(&self.client).await;
+            return read_stale_listing(&self.client, listing).await;
         }
-        read_catalog(&self.client)
+        read_listing(&self.client, listing)
             .await
             .map_err(|error| match error.downcast_ref() {
                 Some(StoreError::CatalogUnavailable(_)) => {
@@ -42,24 +42,35 @@ impl ListingArguments {
     }
 }
 
-/// Returns a catalog with every change that was committed before the call. With `settings.offline`,
-/// the store alone may decide that.
+/// Does [`read_listing`] for every timeline.
 pub(crate) async fn read_catalog(settings: &ClientSettings) -> anyhow::Result<Arc<Catalog>> {
+    Ok(read_listing(settings, Listing::All).await?.get_catalog())
+}
+
+/// Returns a client whose catalog has `listing`, with every change that was committed before the call.
+/// With `settings.offline`, the store alone may decide that.
+async fn read_listing(
+    settings: &ClientSettings,
+    listing: Listing,
+) -> anyhow::Result<CatalogClient> {
     if settings.offline {
-        return read_stale_catalog(settings).await;
+        return read_stale_listing(settings, listing).await;
     }
     let client = Client::connect_without_listing(settings).await?;
     let catalog = client.get_catalog_client();
     // The store of a new cluster has answered, and there is no node to ask.
-    if catalog.get_catalog().iter_nodes().next().is_none() {
-        return Ok(catalog.get_catalog());
+    if catalog.get_catalog().iter_nodes().next().is_some() {
+        catalog.look_up_listing(listing).await?;
     }
-    Ok(catalog.look_up_all_timelines().await?)
+    Ok(catalog.clone())
 }
 
 /// Warns of a catalog that may be outdated.
-async fn read_stale_catalog(settings: &ClientSettings) -> anyhow::Result<Arc<Catalog>> {
-    let (client, cause) = Client::connect_for_listing(settings).await?;
+async fn read_stale_listing(
+    settings: &ClientSettings,
+    listing: Listing,
+) -> anyhow::Result<CatalogClient> {
+    let (client, cause) = Client::connect_for_listing(settings, listing).await?;
     let catalog = client.get_catalog_client();
     if let Some(cause) = cause {
         eprintln!("warning: the listing rests only on the object store of one node: {cause}");
@@ -70,7 +81,7 @@ async fn read_stale_catalog(settings: &ClientSettings) -> anyhow::Result<Arc<Cat
             "warning: the listing may be outdated, because its node cannot read the object store"
         );
     }
-    Ok(catalog.get_catalog())
+    Ok(catalog.clone())
 }
 
 /// Opens the catalog for changes. Through the nodes, it holds no timeline.

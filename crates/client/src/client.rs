@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use walbroker_catalog::Listing;
 use walbroker_catalog::{CatalogScope, TimelineSpec};
 use walbroker_client_core::consumer::ConsumerSettings;
 use walbroker_core::progress::{Incarnation, NodeRole};
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId, WriterKind};
+use walbroker_proto::catalog::MAX_WATCHED_TIMELINES;
 use walbroker_proto::{Identity, Transport, TransportSettings};
 use walbroker_remote_store::{CatalogClient, CatalogQuery};
 #[cfg(feature = "store")]
@@ -117,17 +119,27 @@ pub struct Client {
 }
 
 impl Client {
-    /// Opens the catalog with every timeline that the client may see. Sessions with log nodes open
-    /// on first use. During a store outage, see [`CatalogClient::is_listing_confirmed`].
+    /// Opens the catalog with every timeline that the client may see, unless there are over 250,000.
+    /// It is then like [`Self::connect_without_listing`]: see [`CatalogClient::has_all_timelines`].
+    /// Sessions with log nodes open on first use. During a store outage, see
+    /// [`CatalogClient::is_listing_confirmed`].
     pub async fn connect(settings: &ClientSettings) -> Result<Self, ClientError> {
+        Self::connect_with_listing(settings, Listing::UpTo(MAX_WATCHED_TIMELINES)).await
+    }
+
+    /// Like [`Self::connect`], with the timelines of `listing`.
+    pub async fn connect_with_listing(
+        settings: &ClientSettings,
+        listing: Listing,
+    ) -> Result<Self, ClientError> {
         let query = CatalogQuery {
-            has_all_timelines: true,
+            listing: Some(listing),
             ..CatalogQuery::default()
         };
         Self::connect_with_scope(settings, CatalogScope::All, query).await
     }
 
-    /// Like [`Self::connect`], but if the catalog cannot be brought up to date, it accepts an outdated
+    /// Lists [`Listing::Summary`]. If the catalog cannot be brought up to date, it accepts an outdated
     /// one and also returns the cause.
     #[doc(hidden)]
     #[cfg(feature = "store")]
@@ -135,6 +147,7 @@ impl Client {
         settings: &ClientSettings,
     ) -> Result<(Self, Option<ClientError>), ClientError> {
         let query = CatalogQuery {
+            listing: Some(Listing::Summary),
             accepts_outdated_listing: true,
             ..CatalogQuery::default()
         };
@@ -150,8 +163,10 @@ impl Client {
     #[cfg(feature = "store")]
     pub async fn connect_for_listing(
         settings: &ClientSettings,
+        listing: Listing,
     ) -> Result<(Self, Option<ClientError>), ClientError> {
         let query = CatalogQuery {
+            listing: Some(listing),
             accepts_unverified_listing: true,
             ..CatalogQuery::default()
         };
@@ -162,18 +177,18 @@ impl Client {
     #[cfg(feature = "store")]
     async fn connect_with_fallback(
         settings: &ClientSettings,
-        mut query: CatalogQuery,
+        query: CatalogQuery,
     ) -> Result<(Self, Option<ClientError>), ClientError> {
         let has_nodes = !settings.offline;
         if has_nodes {
             // If no node answers, the call fails after one `settings.timeout` instead of two.
             Self::connect_without_listing(settings).await?;
         }
-        let cause = match Self::connect(settings).await {
-            Err(error) if has_nodes => error,
-            result => return Ok((result?, None)),
-        };
-        query.has_all_timelines = true;
+        let cause =
+            match Self::connect_with_listing(settings, query.listing.unwrap_or_default()).await {
+                Err(error) if has_nodes => error,
+                result => return Ok((result?, None)),
+            };
         let client = Self::connect_with_scope(settings, CatalogScope::All, query).await?;
         Ok((client, Some(cause)))
     }
@@ -328,6 +343,7 @@ impl Client {
                 boot_count: 0,
             },
         };
+        self.catalog.follow_consumer(id);
         let (transport, catalog) = (self.transport.clone(), self.catalog.subscribe());
         LogConsumer::start(
             transport,

@@ -35,7 +35,8 @@ pub use writer::{BatchWriter, LogWriter, MAX_APPEND_BYTES, TimelineWriter, Write
 
 // The types in the signatures above, so that a program depends on this crate alone.
 pub use walbroker_catalog::{
-    Catalog, ConsumerSpec, Hold, RetentionPolicy, RetentionScope, TimelineRequest, TimelineSpec,
+    Catalog, ConsumerSpec, Hold, Listing, RetentionPolicy, RetentionScope, TimelinePage,
+    TimelineRequest, TimelineSpec,
 };
 pub use walbroker_client_core::consumer::{ChangeReason, Chunk, ConsumerEvent, ConsumerSettings};
 pub use walbroker_client_core::pages::{PAGE_SIZE, Record as PageRecord};

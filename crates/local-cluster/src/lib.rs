@@ -31,7 +31,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tokio::time::{Instant, timeout, timeout_at};
 use walbroker_catalog::NodeState;
-use walbroker_client::{Client, ClientSettings};
+use walbroker_client::{Client, ClientSettings, Listing};
 use walbroker_core::{FormatLevel, NodeId};
 use walbroker_proto::{CertificateAuthority, Identity, TransportSettings};
 use walbroker_remote_store::{
@@ -265,7 +265,7 @@ impl LocalCluster {
             timeout,
             ..ClientSettings::new(self.get_store_settings())
         };
-        Ok(Client::connect(&settings).await?)
+        Ok(Client::connect_with_listing(&settings, Listing::All).await?)
     }
 
     /// Iterates over the brokers, the log nodes, the page servers and the gateways, in that order.

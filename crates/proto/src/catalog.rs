@@ -7,7 +7,10 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use tonic::Status;
-use walbroker_catalog::{Batch, ConsumerSpec, NodeSpec, Proposal, TimelineRequest, TimelineSpec};
+use walbroker_catalog::{
+    Batch, CatalogCounts, ConsumerSpec, Listing, MAX_PAGE_TIMELINE_COUNT, NodeSpec, Proposal,
+    TimelinePage, TimelineRequest, TimelineSpec,
+};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{
     BatchId, CatalogVersion, ClusterId, Lsn, NodeId, SegmentSize, ShardId, TenantId,
@@ -16,6 +19,7 @@ use walbroker_core::{
 #[cfg(feature = "server")]
 pub use self::request_filter::{RequestFilter, grow_reservation};
 use crate::v1;
+use crate::v1::watch_catalog_request::Listing as ListingMessage;
 
 /// The limit on a message that any client may send.
 pub const MAX_REQUEST_BYTES: usize = 10 << 20;
@@ -23,6 +27,9 @@ pub const MAX_REQUEST_BYTES: usize = 10 << 20;
 pub const MAX_BULK_BYTES: usize = 512 << 20;
 /// The limit on the timelines that one watch names. One request holds all of them.
 pub const MAX_WATCHED_TIMELINES: usize = 250_000;
+
+/// The limit on the consumers that one watch names. Each costs the node a scan.
+pub const MAX_WATCHED_CONSUMERS: usize = 64;
 
 /// Parses the id in `field`.
 pub fn parse_id<T: FromStr<Err: Display>>(field: &str, text: &str) -> Result<T, Status> {
@@ -79,6 +86,82 @@ impl TryFrom<v1::ChangeCatalogRequest> for Proposal {
                 .map(TryInto::try_into)
                 .collect::<Result<_, _>>()?,
         })
+    }
+}
+
+impl v1::WatchCatalogRequest {
+    /// Asks for `listing`.
+    pub fn set_listing(&mut self, listing: Listing) {
+        self.all_timelines = true;
+        self.listing = match listing {
+            Listing::All => None,
+            Listing::UpTo(count) => Some(ListingMessage::MaxListedCount(count as u64)),
+            Listing::Summary => Some(ListingMessage::NeedsSummary(true)),
+            Listing::Page(page) => Some(ListingMessage::Page(v1::TimelinePage {
+                tenant: page.tenant.map(|tenant| tenant.0),
+                node: page.node.map(|node| node.0),
+                first_timeline: page.first_id.to_string(),
+                max_count: page.max_count.try_into().unwrap_or(u32::MAX),
+            })),
+        };
+    }
+
+    /// Inverts [`Self::set_listing`].
+    pub fn parse_listing(&self) -> Result<Option<Listing>, Status> {
+        Ok(Some(match &self.listing {
+            None if !self.all_timelines => return Ok(None),
+            _ if !self.all_timelines => {
+                return Err(build_error("listing", "it needs all_timelines"));
+            }
+            None | Some(ListingMessage::NeedsSummary(false)) => Listing::All,
+            Some(ListingMessage::NeedsSummary(true)) => Listing::Summary,
+            Some(ListingMessage::MaxListedCount(count)) => Listing::UpTo(*count as usize),
+            Some(ListingMessage::Page(page))
+                if page.max_count as usize > MAX_PAGE_TIMELINE_COUNT =>
+            {
+                return Err(Status::out_of_range(format!(
+                    "max_count is {}, but a page has at most {MAX_PAGE_TIMELINE_COUNT} timelines",
+                    page.max_count
+                )));
+            }
+            Some(ListingMessage::Page(page)) => Listing::Page(TimelinePage {
+                tenant: page.tenant.map(TenantId),
+                node: page.node.map(NodeId),
+                first_id: match page.first_timeline.as_str() {
+                    "" => Default::default(),
+                    text => parse_id("first_timeline", text)?,
+                },
+                max_count: page.max_count as usize,
+            }),
+        }))
+    }
+}
+
+impl From<CatalogCounts> for v1::CatalogCounts {
+    fn from(counts: CatalogCounts) -> Self {
+        Self {
+            total: counts.total as u64,
+            by_replica: (counts.by_replica.into_iter())
+                .map(|(node, count)| (node.0, count as u64))
+                .collect(),
+            by_shard: (counts.by_shard.into_iter())
+                .map(|(shard, count)| (shard.0, count as u64))
+                .collect(),
+        }
+    }
+}
+
+impl From<v1::CatalogCounts> for CatalogCounts {
+    fn from(counts: v1::CatalogCounts) -> Self {
+        Self {
+            total: counts.total as usize,
+            by_replica: (counts.by_replica.into_iter())
+                .map(|(node, count)| (NodeId(node), count as usize))
+                .collect(),
+            by_shard: (counts.by_shard.into_iter())
+                .map(|(shard, count)| (ShardId(shard), count as usize))
+                .collect(),
+        }
     }
 }
 

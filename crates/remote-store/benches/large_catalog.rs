@@ -4,8 +4,9 @@
 //! Run it with `cargo bench -p walbroker-remote-store --bench large_catalog [-- TIMELINE_COUNT]`.
 //! The default of 20 million needs 3 GB of memory and 3 GB in `TMPDIR`.
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Instant;
 
@@ -119,10 +120,7 @@ fn measure_operations(catalog: &Catalog) {
 }
 
 /// Adds the snapshot objects in `directory` to `sizes`.
-fn record_snapshots(
-    directory: &Path,
-    sizes: &mut std::collections::BTreeMap<std::path::PathBuf, u64>,
-) {
+fn record_snapshots(directory: &Path, sizes: &mut BTreeMap<PathBuf, u64>) {
     for name in ["snapshots-v2", "snapshot-parts"] {
         let entries = std::fs::read_dir(directory.join("store/catalog").join(name));
         for entry in entries.into_iter().flatten().flatten() {
@@ -164,9 +162,9 @@ async fn run_benchmark(timeline_count: u64, directory: &Path) -> Result<(), Stor
     }
 
     let follower = open_catalog(directory, true).await?;
-    let mut sizes = Default::default();
+    let mut sizes = BTreeMap::new();
     record_snapshots(directory, &mut sizes);
-    let initial_bytes: u64 = sizes.values().sum();
+    let initial_sizes = sizes.clone();
     for round in 0..CHURN_VERSION_COUNT / 2 {
         let (first, count) = (2 * round * CHURN_BATCH_COUNT, 2 * CHURN_BATCH_COUNT);
         let requests = build_requests((first..first + count).map(generate_random_id));
@@ -178,8 +176,15 @@ async fn run_benchmark(timeline_count: u64, directory: &Path) -> Result<(), Stor
         follower.refresh_catalog().await?;
         record_snapshots(directory, &mut sizes);
     }
-    let kibibytes = (sizes.values().sum::<u64>() - initial_bytes) >> 10;
-    println!("snapshots in {CHURN_VERSION_COUNT} versions of churn: {kibibytes} KiB");
+    sizes.retain(|path, _| !initial_sizes.contains_key(path));
+    let (bases, others): (Vec<_>, Vec<_>) = sizes.into_iter().partition(|(path, _)| {
+        let text = path.to_string_lossy();
+        text.contains("snapshot-parts") && !text.ends_with("pack")
+    });
+    for (name, objects) in [("new bases", bases), ("other snapshot objects", others)] {
+        let kibibytes = objects.iter().map(|(_, size)| size).sum::<u64>() >> 10;
+        println!("{name} in {CHURN_VERSION_COUNT} versions of churn: {kibibytes} KiB");
+    }
     drop(follower);
     for name in ["store", "warm"] {
         run_start(name, directory);

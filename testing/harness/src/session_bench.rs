@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
-use walbroker_client::{Client, ClientSettings};
+use walbroker_client::{Client, ClientSettings, Listing};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::protocol::{Hello, SessionRole};
 use walbroker_proto::log::open_framed_session;
@@ -49,7 +49,7 @@ struct Outcome {
 pub async fn run_session_bench(
     settings: &SessionBenchSettings,
 ) -> anyhow::Result<SessionBenchReport> {
-    let catalog = (Client::connect(&settings.client)
+    let catalog = (Client::connect_with_listing(&settings.client, Listing::All)
         .await?
         .get_catalog_client())
     .get_catalog();

@@ -58,7 +58,13 @@ impl TimelineTable {
             return false;
         }
         Arc::make_mut(&mut self.counts).add_counts(&later.counts);
-        self.leaves.extend(later.leaves);
+        // The allocator reuses a replaced leaf's memory only for the thread that has allocated it.
+        (self.leaves).extend(
+            later
+                .leaves
+                .iter()
+                .map(|(&id, leaf)| (id, leaf.splice_rows(0..0, None))),
+        );
         self.moves.extend(later.moves);
         true
     }

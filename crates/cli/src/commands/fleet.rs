@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::Context;
 use bytesize::ByteSize;
 use serde::Serialize;
-use walbroker_catalog::{Catalog, NodeSpec, NodeState};
+use walbroker_catalog::{Catalog, Listing, NodeSpec, NodeState};
 use walbroker_client::ClientSettings;
 use walbroker_client::fleet::{FleetClient, FleetProgress, FleetStatus, MoveLimits};
 use walbroker_core::{NodeId, RackKey};
@@ -108,7 +108,8 @@ struct NodeRow<'a> {
 pub(crate) async fn run_node_command(command: NodeCommand) -> anyhow::Result<()> {
     match command {
         NodeCommand::List { listing, output } => {
-            print_nodes(&*listing.read_catalog().await?, output)
+            let client = listing.read_listing(Listing::Summary).await?;
+            print_nodes(&client.get_catalog(), output)
         }
         NodeCommand::Activate { selection, catalog } => {
             Transport::new(&catalog.client.transport)?.require_administrator()?;
@@ -200,7 +201,7 @@ impl NodeSelection {
 
 fn print_nodes(catalog: &Catalog, output: OutputArguments) -> anyhow::Result<()> {
     let moves: Vec<_> = catalog
-        .iter_timelines()
+        .iter_moving_timelines()
         .filter_map(|spec| spec.membership.replacement)
         .collect();
     let rows: Vec<_> = catalog

@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use walbroker_catalog::{
-    Catalog, CatalogPosition, CatalogScope, ConsumerSpec, NodeSpec, NodeState, TimelineSpec,
+    Catalog, CatalogPosition, CatalogScope, ConsumerSpec, Listing, NodeSpec, NodeState,
+    TimelineSpec,
 };
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::partial_segments::list_gaps;
@@ -67,7 +68,8 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
 async fn verify_store(arguments: Arguments) -> anyhow::Result<()> {
     let check = StoreCheck {
         store: RemoteStore::open_existing(&arguments.client.store)?,
-        client: Client::connect(&arguments.client.to_store_reader()).await?,
+        client: Client::connect_with_listing(&arguments.client.to_store_reader(), Listing::All)
+            .await?,
         arguments,
         problem_count: Cell::default(),
         timeline_problems: RefCell::default(),

@@ -14,9 +14,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Status, Streaming};
-use walbroker_catalog::{Catalog, CatalogPosition, Proposal};
+use walbroker_catalog::{BatchError, Catalog, CatalogPosition, Listing, Proposal};
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{Backoff, CatalogVersion, FormatLevel};
+use walbroker_core::{Backoff, CatalogVersion, ConsumerSpec, FormatLevel, NodeId, TimelineId};
 use walbroker_proto::Transport;
 use walbroker_proto::catalog::{MAX_BULK_BYTES, MAX_WATCHED_TIMELINES};
 use walbroker_proto::v1::catalog_client::CatalogClient as GrpcClient;
@@ -112,6 +112,8 @@ pub(super) fn start_watcher(
         current_node: Mutex::default(),
         failed_addresses: Mutex::default(),
         is_listing_confirmed: AtomicBool::new(true),
+        has_all_timelines: AtomicBool::new(false),
+        next_page_id: Mutex::default(),
         last_failure: Mutex::new("no node has answered".to_owned()),
     });
     let nodes = Nodes(shared.clone());
@@ -123,6 +125,7 @@ pub(super) fn start_watcher(
         last_sequence: 0,
         next_node: None,
         has_all_timelines: false,
+        consumers: Vec::new(),
         database_pool: None,
         pins,
     };
@@ -152,6 +155,9 @@ struct Shared {
     failed_addresses: Mutex<Vec<String>>,
     last_failure: Mutex<String>,
     is_listing_confirmed: AtomicBool,
+    /// Set once a node has answered a listing with all of them.
+    has_all_timelines: AtomicBool,
+    next_page_id: Mutex<Option<TimelineId>>,
 }
 
 impl Shared {
@@ -222,6 +228,14 @@ impl CatalogNodes for Nodes {
 
     fn is_listing_confirmed(&self) -> bool {
         self.0.is_listing_confirmed.load(Ordering::Relaxed)
+    }
+
+    fn has_all_timelines(&self) -> bool {
+        self.0.has_all_timelines.load(Ordering::Relaxed)
+    }
+
+    fn get_next_page_id(&self) -> Option<TimelineId> {
+        *self.0.next_page_id.lock()
     }
 
     #[cfg(feature = "store")]
@@ -317,7 +331,7 @@ impl PendingQuery {
     /// Returns whether `catalog` answers the query without the node's confirmation.
     fn is_answered_by(&self, catalog: &Catalog) -> bool {
         let query = &self.query;
-        !(query.needs_latest || query.has_all_timelines)
+        !(query.needs_latest || query.listing.is_some() || query.consumer.is_some())
             && query.database_names.is_empty()
             && query.database_pool.is_none()
             && catalog.get_version().0 >= query.min_version.0.max(1)
@@ -332,7 +346,9 @@ struct Watcher {
     last_sequence: u64,
     /// A node that has a later version than that of the current watch.
     next_node: Option<Target>,
+    /// Whether each watch asks for them.
     has_all_timelines: bool,
+    consumers: Vec<NodeId>,
     database_pool: Option<String>,
     pins: Option<TimelinePins>,
 }
@@ -372,15 +388,16 @@ impl Watcher {
         }
         let (requests, mut updates) = self.open_watch().await?;
         // The first update replaces the catalog.
-        let mut catalog = None;
+        let (mut catalog, mut snapshot) = (None, None);
         let mut update_time = Instant::now();
         // A node answers each request with an update. The queries that arrive until then share one.
-        let mut may_send = false;
+        let (mut may_send, mut is_first) = (false, true);
         let mut comparison = None;
         let (mut queries, mut batch) = (Vec::new(), Vec::new());
         loop {
-            let is_listing = self.has_all_timelines && catalog.is_none()
-                || (self.pending.iter()).any(|pending| pending.query.has_all_timelines);
+            let is_listing = (self.has_all_timelines || !self.consumers.is_empty())
+                && catalog.is_none()
+                || (self.pending.iter()).any(|pending| pending.query.listing.is_some());
             let timeout = if is_listing {
                 LISTING_TIMEOUT
             } else {
@@ -396,13 +413,15 @@ impl Watcher {
                     }
                     if !update.is_batch_prefix {
                         update.batch = std::mem::take(&mut batch).into();
-                        if !update.is_store_failing {
-                            comparison = None;
-                        } else if comparison.is_none() {
-                            comparison = Some(Box::pin(self.shared.clone().wait_for_missed_version()));
+                        if self.apply_update(&mut catalog, &mut snapshot, &mut update).await? {
+                            if !update.is_store_failing {
+                                comparison = None;
+                            } else if comparison.is_none() {
+                                comparison = Some(Box::pin(self.shared.clone().wait_for_missed_version()));
+                            }
+                            self.answer_queries(&update, is_first).await?;
+                            (may_send, is_first) = (true, false);
                         }
-                        self.handle_update(&mut catalog, update).await?;
-                        may_send = true;
                     }
                     update_time = Instant::now();
                 }
@@ -438,7 +457,7 @@ impl Watcher {
         let needs_comparison = |pending: &PendingQuery| {
             let query = &pending.query;
             pending.sequence <= answered_sequence
-                && query.has_all_timelines
+                && query.listing.is_some()
                 && query.min_version == CatalogVersion(0)
                 && !(query.needs_latest || query.accepts_outdated_listing)
         };
@@ -475,9 +494,19 @@ impl Watcher {
             ..CatalogQuery::default()
         };
         if !self.has_all_timelines {
-            query.timelines = catalog.iter_timelines().map(|spec| spec.id).collect();
+            // The consumers select their timelines, of which there can be more than a watch may name.
+            let consumers =
+                Vec::from_iter(self.consumers.iter().copied().map(ConsumerSpec::External));
+            let is_large = catalog.count_held_timelines() > MAX_WATCHED_TIMELINES / 2;
+            let specs = catalog.iter_timelines();
+            let specs = specs.filter(|spec| !(is_large && consumers.contains(&spec.consumer)));
+            query.timelines = specs.map(|spec| spec.id).collect();
         }
-        let first_request = self.create_request(query, 0);
+        let mut first_request = self.create_request(query, 0);
+        first_request.consumers = self.consumers.iter().map(|node| node.0).collect();
+        if self.has_all_timelines {
+            first_request.set_listing(Listing::All);
+        }
         let start_call = |channel| {
             let (requests, receiver) = mpsc::unbounded_channel();
             let messages = stream::iter([first_request.clone()]);
@@ -497,7 +526,14 @@ impl Watcher {
         mut query: CatalogQuery,
         first_index: usize,
     ) -> WatchCatalogRequest {
+        let mut consumers = Vec::new();
         for PendingQuery { query: other, .. } in self.pending.range(first_index..) {
+            consumers.extend(other.consumer.map(|node| node.0));
+            // One request has one listing, and all timelines include those of any other.
+            query.listing = match (query.listing, other.listing) {
+                (Some(first), Some(second)) if first != second => Some(Listing::All),
+                (first, second) => first.or(second),
+            };
             query.timelines.extend(&other.timelines);
             query
                 .database_names
@@ -510,10 +546,10 @@ impl Watcher {
         query.timelines.sort_unstable();
         query.timelines.dedup();
         self.last_sequence += 1;
-        WatchCatalogRequest {
+        let mut request = WatchCatalogRequest {
             sequence: self.last_sequence,
             timelines: query.timelines.iter().map(ToString::to_string).collect(),
-            all_timelines: self.has_all_timelines,
+            consumers,
             database_names: query.database_names,
             database_pool: self.database_pool.clone(),
             min_version: query.min_version.0,
@@ -523,7 +559,13 @@ impl Watcher {
             accepts_batch_prefixes: true,
             accepts_outdated_listing: query.accepts_outdated_listing,
             accepts_unverified_listing: query.accepts_unverified_listing,
+            accepts_snapshot_parts: true,
+            ..WatchCatalogRequest::default()
+        };
+        if let Some(listing) = query.listing {
+            request.set_listing(listing);
         }
+        request
     }
 
     /// Answers each query, or adds it to the next request.
@@ -533,58 +575,88 @@ impl Watcher {
         let mut named_count = if self.has_all_timelines {
             0
         } else {
-            catalog.get_timeline_count()
+            catalog.count_held_timelines()
         };
-        for (query, reply) in queries {
+        for (mut query, reply) in queries {
+            let is_followed =
+                |node: &mut NodeId| self.has_all_timelines || self.consumers.contains(node);
+            query.consumer.take_if(is_followed);
+            self.consumers.extend(query.consumer);
             let pending = PendingQuery {
                 sequence,
                 query,
                 reply,
             };
             let query = &pending.query;
-            let is_hint = pending.reply.is_closed() && query.timelines.is_empty();
+            let is_hint =
+                pending.reply.is_closed() && query.timelines.is_empty() && query.consumer.is_none();
             if pending.is_answered_by(&catalog)
                 || is_hint && self.pending.iter().any(|other| other.query.needs_latest)
             {
                 _ = pending.reply.send(Ok(()));
-            } else if named_count + query.timelines.len() > MAX_WATCHED_TIMELINES {
+            } else if !query.timelines.is_empty()
+                && named_count + query.timelines.len() > MAX_WATCHED_TIMELINES
+            {
                 _ = pending.reply.send(Err(StoreError::CatalogRefusal(format!(
                     "a client looks up at most {MAX_WATCHED_TIMELINES} timelines by id"
                 ))));
             } else {
                 named_count += query.timelines.len();
-                self.has_all_timelines |= query.has_all_timelines;
+                self.has_all_timelines |= query.listing == Some(Listing::All);
                 self.database_pool = query.database_pool.clone().or(self.database_pool.take());
                 self.pending.push_back(pending);
             }
         }
     }
 
-    async fn handle_update(
-        &mut self,
+    /// Applies and publishes the batch of `update`. Returns false if that is a part of `snapshot`.
+    async fn apply_update(
+        &self,
         catalog: &mut Option<Catalog>,
-        update: CatalogUpdate,
-    ) -> Result<(), Status> {
+        snapshot: &mut Option<Catalog>,
+        update: &mut CatalogUpdate,
+    ) -> Result<bool, Status> {
         let timeline_count = update.batch.len() / ENCODED_TIMELINE_BYTES;
-        let batch = decode_node_batch(update.batch).await?;
+        let batch = decode_node_batch(std::mem::take(&mut update.batch)).await?;
         let previous = self.shared.catalog.borrow().clone();
-        let is_first = catalog.is_none();
         // Only the store or the first node may choose the cluster.
         let cluster = (previous.get_version().0 > 0).then(|| previous.get_cluster_id());
         let cluster = cluster.or(self.shared.route.as_deref().map(Route::get_cluster_id));
-        let mut next = catalog
-            .take()
-            .unwrap_or_else(|| Catalog::new(cluster.unwrap_or(batch.cluster)));
-        let has_changed = is_first || !batch.is_empty() || batch.version != batch.base_version;
+        let empty = Catalog::new(cluster.unwrap_or(batch.cluster));
+        let is_part = batch.version == CatalogVersion(0);
+        let has_changed =
+            catalog.is_none() || !batch.is_empty() || batch.version != batch.base_version;
+        let base = snapshot.take().or(catalog.take().filter(|_| !is_part));
+        let mut next = base.unwrap_or(empty);
         let result = run_work(timeline_count, move || {
-            next.apply_batches(&[batch]).map(|()| next)
-        })
-        .await;
-        let catalog =
-            catalog.insert(result.map_err(|error| Status::unavailable(error.to_string()))?);
-        if has_changed {
-            self.shared.catalog.send_replace(Arc::new(catalog.clone()));
+            if is_part {
+                next.add_part(next.prepare_part(batch)?)?;
+            } else {
+                next.apply_batches(&[batch])?;
+            }
+            Ok::<_, BatchError>(next)
+        });
+        let mut next = (result.await).map_err(|error| Status::unavailable(error.to_string()))?;
+        if is_part {
+            *snapshot = Some(next);
+            return Ok(false);
         }
+        *catalog = Some(next.clone());
+        if let Some(counts) = update.counts.take() {
+            next.import_counts(counts.into());
+        } else if !has_changed {
+            return Ok(true);
+        }
+        self.shared.catalog.send_replace(Arc::new(next));
+        Ok(true)
+    }
+
+    async fn answer_queries(
+        &mut self,
+        update: &CatalogUpdate,
+        is_first: bool,
+    ) -> Result<(), Status> {
+        let catalog = &self.shared.catalog.borrow().clone();
         let may_be_outdated = update.is_store_failing || update.is_isolated;
         if may_be_outdated {
             self.compare_listings(update.answered_sequence).await?;
@@ -592,7 +664,11 @@ impl Watcher {
         for pending in std::mem::take(&mut self.pending) {
             let has_failed = pending.sequence <= update.failed_sequence;
             let is_confirmed = pending.sequence <= update.answered_sequence && !has_failed;
-            if is_confirmed && pending.query.has_all_timelines {
+            if is_confirmed && pending.query.listing.is_some() {
+                self.has_all_timelines |= !update.is_listing_partial;
+                *self.shared.next_page_id.lock() = update.next_page_timeline.parse().ok();
+                (self.shared.has_all_timelines)
+                    .fetch_or(!update.is_listing_partial, Ordering::Relaxed);
                 let is_current = pending.query.needs_latest || !may_be_outdated;
                 (self.shared.is_listing_confirmed).store(is_current, Ordering::Relaxed);
             }

@@ -63,7 +63,6 @@ pub(super) fn read_cache(path: &Path, file: &File) -> Result<(Catalog, CacheSize
             let to_error = || StoreError::from_corruption(name, "truncated snapshot");
             return has_header.then_some((catalog, size)).ok_or_else(to_error);
         }
-        let mut batches = Vec::new();
         for (record, byte_count) in groups.into_iter().flatten() {
             *(if has_header {
                 &mut size.difference_bytes
@@ -78,14 +77,13 @@ pub(super) fn read_cache(path: &Path, file: &File) -> Result<(Catalog, CacheSize
                     ));
                 }
                 Record::Part(part) => catalog.add_part(part)?,
-                Record::Batch(batch) if has_header => batches.push(*batch),
+                Record::Batch(batch) if has_header => catalog.apply_batches(&[*batch])?,
                 Record::Batch(header) => {
                     catalog.apply_header(*header)?;
                     has_header = true;
                 }
             }
         }
-        catalog.apply_batches(&batches)?;
     }
 }
 

@@ -425,7 +425,12 @@ pub(super) async fn apply_batches(
     mut catalog: Catalog,
     batches: Vec<Batch>,
 ) -> Result<Catalog, BatchError> {
-    run_blocking(move || catalog.apply_batches(&batches).map(|()| catalog)).await
+    run_blocking(move || apply_in_turn(&mut catalog, &batches).map(|()| catalog)).await
+}
+
+/// One call of [`Catalog::apply_batches`] would keep the first version in memory until the last exists.
+pub(super) fn apply_in_turn(catalog: &mut Catalog, batches: &[Batch]) -> Result<(), BatchError> {
+    (batches.chunks(1)).try_for_each(|batch| catalog.apply_batches(batch))
 }
 
 async fn decode_stored_batch(key: String, encoded: Bytes) -> Result<StoredBatch, StoreError> {

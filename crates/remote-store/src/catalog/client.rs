@@ -6,8 +6,10 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use walbroker_catalog::chain::CommitOutcome;
-use walbroker_catalog::{Batch, Catalog, CatalogError, Change, Proposal};
-use walbroker_core::{CatalogVersion, TimelineId};
+use walbroker_catalog::{
+    Batch, Catalog, CatalogError, Change, Listing, Proposal, TimelinePage, TimelineSpec,
+};
+use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use super::remote::{CatalogNodes, CatalogQuery};
 use crate::StoreError;
@@ -113,12 +115,54 @@ impl CatalogClient {
     /// Returns the latest catalog with every timeline in scope that this process may see, and
     /// follows all of them from now on.
     pub async fn look_up_all_timelines(&self) -> Result<Arc<Catalog>, StoreError> {
+        self.look_up_listing(Listing::All).await
+    }
+
+    /// Returns the latest catalog with at least the timelines of `listing`, and follows those from now
+    /// on. A client follows at most 250,000 by id, so a long series of pages needs a client for each.
+    pub async fn look_up_listing(&self, listing: Listing) -> Result<Arc<Catalog>, StoreError> {
         self.run_query(CatalogQuery {
-            has_all_timelines: true,
+            listing: Some(listing),
             needs_latest: true,
             ..CatalogQuery::default()
         })
         .await
+    }
+
+    /// Returns whether the catalog follows every timeline in scope that this process may see.
+    pub fn has_all_timelines(&self) -> bool {
+        match &self.source {
+            #[cfg(feature = "store")]
+            Source::Store(_) => true,
+            Source::Nodes(nodes) => nodes.has_all_timelines(),
+        }
+    }
+
+    /// Returns the timelines of `page`, which is the last listing that this client has looked up, and
+    /// the first id of the next page if there is one. Only that id shows the end, because a page
+    /// shrinks when its timelines are deleted.
+    pub fn list_page(&self, page: TimelinePage) -> (Vec<TimelineSpec>, Option<TimelineId>) {
+        let (mut specs, mut next_id) = self.get_catalog().list_page(page);
+        match &self.source {
+            Source::Nodes(nodes) if !nodes.has_all_timelines() => {
+                next_id = next_id.into_iter().chain(nodes.get_next_page_id()).min();
+                specs.retain(|spec| next_id.is_none_or(|id| spec.id < id));
+            }
+            _ => {}
+        }
+        (specs, next_id)
+    }
+
+    /// Makes a later catalog hold the present and future timelines of the external `consumer`.
+    pub fn follow_consumer(&self, consumer: NodeId) {
+        match &self.source {
+            #[cfg(feature = "store")]
+            Source::Store(_) => {}
+            Source::Nodes(nodes) => drop(nodes.send_query(CatalogQuery {
+                consumer: Some(consumer),
+                ..CatalogQuery::default()
+            })),
+        }
     }
 
     /// Returns a catalog that holds the database `name` and its timeline, if it exists at the call.

@@ -2,8 +2,8 @@
 
 use futures::future::BoxFuture;
 use walbroker_catalog::chain::CommitOutcome;
-use walbroker_catalog::{Catalog, CatalogPosition, Proposal};
-use walbroker_core::{CatalogVersion, TimelineId};
+use walbroker_catalog::{Catalog, CatalogPosition, Listing, Proposal};
+use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use crate::StoreError;
 
@@ -30,8 +30,10 @@ pub trait CatalogVersionSource: Send + Sync {
 pub struct CatalogQuery {
     /// Timelines to follow from now on.
     pub timelines: Vec<TimelineId>,
-    /// Whether to follow every timeline that the client may see.
-    pub has_all_timelines: bool,
+    /// Further timelines to follow.
+    pub listing: Option<Listing>,
+    /// An external consumer whose present and future timelines to follow.
+    pub consumer: Option<NodeId>,
     /// Whether those timelines may come from a node that knows that it lacks a version.
     pub accepts_outdated_listing: bool,
     /// Whether they may come from the store of a node that has no peer to verify it.
@@ -53,6 +55,12 @@ pub trait CatalogNodes: Send + Sync {
 
     /// Returns false if the node that answered the last listing could not read the store.
     fn is_listing_confirmed(&self) -> bool;
+
+    /// Returns whether the catalog follows every timeline that the client may see.
+    fn has_all_timelines(&self) -> bool;
+
+    /// Returns the first id of the page after the last one that a node has listed.
+    fn get_next_page_id(&self) -> Option<TimelineId>;
 
     /// Returns the store in which the client has found the nodes.
     #[cfg(feature = "store")]

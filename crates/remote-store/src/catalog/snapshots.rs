@@ -5,14 +5,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutOptions;
+use tokio::sync::mpsc;
 use walbroker_catalog::{
     Batch, Catalog, CatalogScope, MAX_PART_TIMELINE_COUNT, SnapshotIndex, SnapshotObject,
+    SnapshotPart,
 };
 use walbroker_core::{CatalogVersion, FormatLevel};
 
-use super::chain::{MAX_PARALLEL_READS, apply_batches, ignore_transient_error};
+use super::chain::{MAX_PARALLEL_READS, apply_batches, apply_in_turn, ignore_transient_error};
 use super::format::{append_record, decode_batch, encode_batch, read_record};
 use crate::blocking::run_blocking;
 use crate::envelope::Envelope;
@@ -31,7 +34,7 @@ const HINT_ENVELOPE: Envelope = Envelope {
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 const PARTS_PREFIX: &str = "catalog/snapshot-parts/";
 /// A part in flight takes up to 8 MiB.
-const MAX_PARALLEL_PARTS: usize = 12;
+const MAX_PARALLEL_PARTS: usize = 8;
 const HEADER_NAME: &str = "header";
 const PACK_NAME: &str = "pack";
 
@@ -89,7 +92,7 @@ impl RemoteStore {
         };
         let header_key = format_part_key(index.base, HEADER_NAME);
         let header = self.read_and_decode(&header_key, decode_batch).await?;
-        let mut catalog = apply_batches(empty, vec![header]).await?;
+        let catalog = apply_batches(empty, vec![header]).await?;
 
         let fleet = Arc::new(catalog.clone());
         let read_part = |number| {
@@ -100,20 +103,18 @@ impl RemoteStore {
             async move { store.read_and_decode(&key, decode).await }
         };
         let numbers = stream::iter(index.find_parts(scope));
-        let mut parts = numbers.map(read_part).buffered(MAX_PARALLEL_PARTS);
-        while let Some(part) = parts.try_next().await? {
-            catalog.add_part(part)?;
-        }
+        let parts = numbers.map(read_part).buffered(MAX_PARALLEL_PARTS);
 
         let read_pack = |pack| async move {
             let key = format_part_key(pack, PACK_NAME);
             self.read_and_decode(&key, decode_pack).await
         };
         let packs = stream::iter(index.packs.clone());
-        let mut packs = packs.map(read_pack).buffered(MAX_PARALLEL_PARTS);
-        while let Some(batches) = packs.try_next().await? {
-            catalog = apply_batches(catalog, batches).await?;
-        }
+        let packs = packs.map(read_pack).buffered(MAX_PARALLEL_PARTS);
+        let contents = parts
+            .map_ok(Content::Part)
+            .chain(packs.map_ok(Content::Pack));
+        let catalog = assemble_catalog(catalog, contents.boxed()).await?;
         if !catalog.get_position().matches_batch(&snapshot) {
             let cause = "its packs end at another version";
             return Err(StoreError::from_corruption(key, cause));
@@ -290,13 +291,42 @@ impl RemoteStore {
                 self.create_object(&key, encoded).await?;
                 Ok::<_, StoreError>((first_id, byte_count))
             });
-        let mut uploads = uploads.buffered(MAX_PARALLEL_PARTS / 4).boxed();
+        let mut uploads = uploads.buffered(MAX_PARALLEL_PARTS / 2).boxed();
         while let Some((first_id, byte_count)) = uploads.try_next().await? {
             index.first_ids.push(first_id);
             index.base_bytes += byte_count;
         }
         Ok(index)
     }
+}
+
+enum Content {
+    Part(SnapshotPart),
+    Pack(Vec<Batch>),
+}
+
+/// Uses one thread, whose arena then reuses the memory of the leaves that the packs replace.
+async fn assemble_catalog(
+    mut catalog: Catalog,
+    mut contents: BoxStream<'_, Result<Content, StoreError>>,
+) -> Result<Catalog, StoreError> {
+    let (sender, mut receiver) = mpsc::channel(1);
+    let assembly = run_blocking(move || {
+        while let Some(content) = receiver.blocking_recv() {
+            match content {
+                Content::Part(part) => catalog.add_part(part)?,
+                Content::Pack(batches) => apply_in_turn(&mut catalog, &batches)?,
+            }
+        }
+        Ok(catalog)
+    });
+    let download = async move {
+        while let Some(content) = contents.try_next().await?
+            && sender.send(content).await.is_ok()
+        {}
+        Ok::<_, StoreError>(())
+    };
+    Ok(tokio::try_join!(assembly, download)?.0)
 }
 
 fn decode_pack(key: &str, mut content: &[u8]) -> Result<Vec<Batch>, StoreError> {

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use tokio::sync::Mutex;
-use walbroker_catalog::CatalogView;
+use walbroker_catalog::{Batch, Catalog, CatalogView};
 use walbroker_core::{CatalogVersion, FormatLevel};
 use walbroker_proto::v1::CatalogUpdate;
 use walbroker_remote_store::{MAX_INLINE_TIMELINES, encode_batch_for_reader, run_work};
@@ -35,7 +35,43 @@ pub(super) struct UpdateRequest {
     pub(super) max_format_level: FormatLevel,
 }
 
+/// The unsent parts of a snapshot, and its header.
+pub(super) struct SnapshotEncoder {
+    parts: Box<dyn Iterator<Item = Batch> + Send + Sync>,
+    catalog: Catalog,
+    max_format_level: FormatLevel,
+}
+
+impl SnapshotEncoder {
+    pub(super) fn new(catalog: Catalog, max_format_level: FormatLevel) -> Self {
+        Self {
+            parts: Box::new(catalog.iter_snapshot_parts()),
+            catalog,
+            max_format_level,
+        }
+    }
+}
+
 impl UpdateEncoder {
+    /// Returns the next part and the rest of `snapshot`, or else its header.
+    pub(super) async fn encode_part(
+        &self,
+        mut snapshot: SnapshotEncoder,
+    ) -> (Bytes, Option<SnapshotEncoder>) {
+        let _guard = self.snapshot.lock().await;
+        let work = move || {
+            let level = snapshot.max_format_level;
+            match snapshot.parts.next() {
+                Some(part) => (encode_batch_for_reader(&part, level), Some(snapshot)),
+                None => (
+                    encode_batch_for_reader(&snapshot.catalog.to_snapshot_header(), level),
+                    None,
+                ),
+            }
+        };
+        run_work(usize::MAX, work).await
+    }
+
     /// Returns the entries of [`CatalogView::take_batch`], and the view.
     pub(super) async fn encode_update(
         &self,
@@ -52,7 +88,7 @@ impl UpdateEncoder {
             && snapshot.0 == key
             && let Some(encoded) = snapshot.1.upgrade()
         {
-            view.skip_snapshot();
+            view.take_source();
             return (Some(create_shared_update(encoded)), view);
         }
         let work = move || (take_entries(&mut view, request), view);

@@ -10,15 +10,19 @@ use rustc_hash::FxHashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tonic::{Status, Streaming};
-use walbroker_catalog::{Catalog, CatalogView, check_database_name};
+use walbroker_catalog::{
+    Catalog, CatalogView, Listing, MAX_PART_TIMELINE_COUNT, check_database_name,
+};
 use walbroker_core::flow::Reservation;
-use walbroker_core::{CatalogVersion, FormatLevel, TimelineId};
+use walbroker_core::{CatalogVersion, FormatLevel, NodeId, TimelineId};
 use walbroker_proto::Identity;
-use walbroker_proto::catalog::{MAX_WATCHED_TIMELINES, grow_reservation, parse_id};
+use walbroker_proto::catalog::{
+    MAX_WATCHED_CONSUMERS, MAX_WATCHED_TIMELINES, grow_reservation, parse_id,
+};
 use walbroker_proto::v1::{CatalogUpdate, WatchCatalogRequest};
 use walbroker_remote_store::{CatalogFollower, MAX_INLINE_TIMELINES, StoreError, run_work};
 
-use super::encoder::{UpdateEncoder, UpdateRequest};
+use super::encoder::{SnapshotEncoder, UpdateEncoder, UpdateRequest};
 use super::parts::{Parts, split_update};
 use super::{CatalogService, ResponseStream};
 
@@ -96,6 +100,9 @@ impl CatalogService {
             use_stored_format: None,
             max_format_level: FormatLevel::default(),
             accepts_batch_prefixes: false,
+            accepts_snapshot_parts: false,
+            snapshot: None,
+            needs_counts: false,
             unsent_parts: Box::new(std::iter::empty()),
             received: Progress::default(),
             confirmation: None,
@@ -145,6 +152,10 @@ struct Watch {
     use_stored_format: Option<bool>,
     max_format_level: FormatLevel,
     accepts_batch_prefixes: bool,
+    accepts_snapshot_parts: bool,
+    /// The rest of a snapshot that is being sent. It precedes every other update.
+    snapshot: Option<SnapshotEncoder>,
+    needs_counts: bool,
     /// Of the last update.
     unsent_parts: Parts<CatalogUpdate>,
     received: Progress,
@@ -170,6 +181,9 @@ impl Watch {
     }
 
     async fn wait_for_update(&mut self) -> Result<CatalogUpdate, Status> {
+        if let Some(update) = self.continue_snapshot().await {
+            return Ok(update);
+        }
         self.release_update();
         if self.use_stored_format.is_none() {
             let request = timeout(FIRST_REQUEST_TIMEOUT, self.requests.next()).await;
@@ -200,6 +214,21 @@ impl Watch {
                 () = sleep_until(self.heartbeat_time) => self.is_update_due = true,
             }
         }
+    }
+
+    /// Returns the next part of `snapshot`, or its header.
+    async fn continue_snapshot(&mut self) -> Option<CatalogUpdate> {
+        let batch;
+        (batch, self.snapshot) = self.encoder.encode_part(self.snapshot.take()?).await;
+        let update = CatalogUpdate {
+            batch,
+            ..CatalogUpdate::default()
+        };
+        Some(if self.snapshot.is_some() {
+            update
+        } else {
+            self.complete_update(update)
+        })
     }
 
     async fn access_view<T: Send + 'static>(
@@ -257,6 +286,7 @@ impl Watch {
     }
 
     async fn handle_request(&mut self, request: WatchCatalogRequest) -> Result<(), Status> {
+        let listing = request.parse_listing()?;
         let mut timelines: Vec<TimelineId> = request
             .timelines
             .into_iter()
@@ -272,6 +302,8 @@ impl Watch {
             self.use_stored_format = Some(request.use_stored_format);
             self.max_format_level = FormatLevel::from_message(request.max_format_level);
             self.accepts_batch_prefixes = request.accepts_batch_prefixes;
+            self.accepts_snapshot_parts =
+                request.accepts_snapshot_parts && request.use_stored_format;
             // The first update replaces the client's catalog, which must not go back.
             let min_version = CatalogVersion(request.min_version);
             self.follower
@@ -290,28 +322,52 @@ impl Watch {
         {
             let read = timeout(LISTING_STORE_TIMEOUT, self.follower.confirm_head()).await;
             self.template.is_store_failing = !matches!(read, Ok(Ok(())));
-            let listing = confirm_listing(&self.follower, request.accepts_unverified_listing);
-            self.unverified_catalog = listing.await.map_err(to_status)?;
+            let catalog = confirm_listing(&self.follower, request.accepts_unverified_listing);
+            self.unverified_catalog = catalog.await.map_err(to_status)?;
+        }
+        // A partial listing does not grow, so the head must be current before it is selected.
+        let is_confirmed =
+            request.needs_latest && listing.is_some_and(|listing| listing != Listing::All);
+        if is_confirmed {
+            self.follower.confirm_head().await.map_err(to_status)?;
         }
         self.follow_head().await;
-        let work_size = if has_all || pool.is_some() {
+        let (consumers, view) = (request.consumers, self.view.as_ref());
+        if view.map_or(0, CatalogView::get_consumer_count) + consumers.len() > MAX_WATCHED_CONSUMERS
+        {
+            return Err(Status::out_of_range(format!(
+                "a watch names at most {MAX_WATCHED_CONSUMERS} consumers"
+            )));
+        }
+        let work_size = if has_all || pool.is_some() || !consumers.is_empty() {
             usize::MAX
         } else {
             timelines.len() + names.len()
         };
         let select_timelines = move |view: &mut CatalogView| {
-            if has_all {
-                view.select_all_timelines();
+            let next_page_id = listing.and_then(|listing| view.select_listing(listing));
+            for consumer in consumers {
+                view.select_consumer(NodeId(consumer));
             }
             timelines.retain(|&timeline| !view.select_timeline(timeline));
             names.retain(|name| !view.select_database(name));
             if let Some(pool) = pool {
                 view.select_pool(&pool);
             }
-            (timelines, names, view.get_selection_size())
+            (timelines, names, view.get_selection_size(), next_page_id)
         };
-        let (absent_timelines, absent_databases, selection_size) =
+        let (absent_timelines, absent_databases, selection_size, next_page_id) =
             self.access_view(work_size, select_timelines).await;
+        if has_all {
+            let is_partial = !self
+                .view
+                .as_ref()
+                .is_some_and(CatalogView::has_all_timelines);
+            self.template.is_listing_partial = is_partial;
+            self.template.next_page_timeline =
+                next_page_id.map(|id| id.to_string()).unwrap_or_default();
+            self.needs_counts = is_partial && listing == Some(Listing::Summary);
+        }
         let received = &mut self.received;
         received.absent_timelines.extend(absent_timelines);
         received.needs_latest |= !absent_databases.is_empty();
@@ -331,7 +387,7 @@ impl Watch {
         received.min_version = received
             .min_version
             .max(CatalogVersion(request.min_version));
-        received.needs_latest |= request.needs_latest;
+        received.needs_latest |= request.needs_latest && !is_confirmed;
         self.is_update_due = true;
         Ok(())
     }
@@ -401,13 +457,28 @@ impl Watch {
             use_stored_format: self.use_stored_format == Some(true),
             max_format_level: self.max_format_level,
         };
-        let view = self.take_view(request.work_size).await;
+        let mut view = self.take_view(request.work_size).await;
+        if self.accepts_snapshot_parts
+            && view.is_source_unsent()
+            && unsent_count > MAX_PART_TIMELINE_COUNT
+        {
+            self.snapshot = Some(SnapshotEncoder::new(
+                view.take_source(),
+                self.max_format_level,
+            ));
+            self.view = Some(view);
+            return self.continue_snapshot().await;
+        }
         let (changes, view) = self.encoder.encode_update(view, request).await;
         self.view = Some(view);
         let changes = changes?;
         self.reserve_update(unsent_count);
+        Some(self.complete_update(changes))
+    }
+
+    fn complete_update(&mut self, changes: CatalogUpdate) -> CatalogUpdate {
         let (template, health) = (&mut self.template, self.follower.get_health());
-        Some(CatalogUpdate {
+        CatalogUpdate {
             cluster: self.head.get_cluster_id().to_string(),
             version: self.head.get_version().0,
             answered_sequence: template.answered_sequence,
@@ -416,8 +487,11 @@ impl Watch {
             is_isolated: health.is_isolated,
             is_store_failing: std::mem::take(&mut template.is_store_failing)
                 || health.is_store_failing,
+            is_listing_partial: template.is_listing_partial,
+            next_page_timeline: template.next_page_timeline.clone(),
+            counts: self.needs_counts.then(|| self.head.export_counts().into()),
             ..changes
-        })
+        }
     }
 }
 

@@ -12,7 +12,9 @@ use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use walbroker_client::internal::RoutedWriter;
-use walbroker_client::{BatchWriter, Client, ClientSettings, GatewayClient, WriterOptions};
+use walbroker_client::{
+    BatchWriter, Client, ClientSettings, GatewayClient, Listing, WriterOptions,
+};
 use walbroker_client_core::writer::WriterEvent;
 use walbroker_core::{Lsn, TimelineId};
 
@@ -110,7 +112,7 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
     } = settings;
     let manifest = Manifest::read_writer_file(&evidence_directory)?;
     let plan = manifest.build_plan()?;
-    let client = Client::connect(&client_settings).await?;
+    let client = Client::connect_with_listing(&client_settings, Listing::All).await?;
     let history = HistoryWriter::create(
         &evidence_directory.join(format!("writer-{writer_index}-{process_number}.history")),
     )?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
-use walbroker_client::{Client, ClientSettings};
+use walbroker_client::{Client, ClientSettings, Listing};
 use walbroker_core::NodeId;
 use walbroker_core::progress::NodeRole;
 use walbroker_service::EventLog;
@@ -54,7 +54,7 @@ async fn connect_prober(settings: &ClientSettings) -> Result<Client> {
         timeout: CATALOG_TIMEOUT,
         ..settings.clone()
     };
-    let client = Client::connect(&settings).await?;
+    let client = Client::connect_with_listing(&settings, Listing::All).await?;
     let (transport, catalog) = (client.get_transport(), client.get_catalog_client());
     Ok(Client::new(
         transport.clone(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use walbroker_catalog::Catalog;
-use walbroker_client::{Client, ClientSettings};
+use walbroker_client::{Client, ClientSettings, Listing};
 use walbroker_core::NodeId;
 use walbroker_core::progress::NodeRole;
 
@@ -21,7 +21,7 @@ pub async fn run_load(settings: RunSettings, client: ClientSettings) -> Result<(
     std::fs::create_dir_all(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let (nodes, overrides) = describe_fleet(
-        &Client::connect(&client)
+        &Client::connect_with_listing(&client, Listing::All)
             .await?
             .get_catalog_client()
             .get_catalog(),

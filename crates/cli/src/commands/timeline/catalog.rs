@@ -5,14 +5,15 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use serde_json::json;
 use walbroker_catalog::{
-    Catalog, Change, ConsumerSpec, TimelineLink, TimelineRequest, TimelineSpec,
+    Catalog, Change, ConsumerSpec, Listing, MAX_PAGE_TIMELINE_COUNT, TimelineLink, TimelinePage,
+    TimelineRequest, TimelineSpec,
 };
 use walbroker_client::ClientSettings;
 use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
-use walbroker_remote_store::MAX_CHANGES_PER_COMMIT;
+use walbroker_remote_store::{CatalogClient, MAX_CHANGES_PER_COMMIT};
 
 use crate::catalog::{ListingArguments, open_catalog_as_administrator};
-use crate::output::{OutputArguments, format_optional, format_table};
+use crate::output::{OutputArguments, format_optional, format_table, write_output};
 
 #[derive(clap::Args)]
 #[group(id = "consumer", multiple = false)]
@@ -58,6 +59,12 @@ pub(crate) struct ListArguments {
     /// Only timelines that this log node or page server holds
     #[arg(long, value_name = "ID")]
     node: Option<NodeId>,
+    /// Only timelines with a higher id, such as the last one of an earlier listing
+    #[arg(long, value_name = "TIMELINE")]
+    after: Option<TimelineId>,
+    /// Print at most this many timelines
+    #[arg(long, value_name = "COUNT")]
+    limit: Option<usize>,
     #[command(flatten)]
     listing: ListingArguments,
     #[command(flatten)]
@@ -173,29 +180,76 @@ pub(super) async fn create_timelines(arguments: CreateArguments) -> anyhow::Resu
     })
 }
 
+/// Prints each page as it arrives. A timeline that exists throughout is listed once.
 pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<()> {
-    let catalog = arguments.listing.read_catalog().await?;
-    if let Some(node) = arguments.node {
-        ensure!(
-            catalog.get_node(node).is_some(),
-            "node {node} is not registered"
+    let find_successor = |id: TimelineId| u128::from(id).checked_add(1).map(TimelineId::from);
+    let mut first_id = arguments
+        .after
+        .map_or(Some(TimelineId::default()), find_successor);
+    let (limit, mut printed_count) = (arguments.limit.unwrap_or(usize::MAX), 0);
+    let mut complete_client: Option<CatalogClient> = None;
+    loop {
+        let page = TimelinePage {
+            tenant: arguments.tenant,
+            node: arguments.node,
+            first_id: first_id.unwrap_or_default(),
+            max_count: first_id.map_or(0, |_| MAX_PAGE_TIMELINE_COUNT.min(limit - printed_count)),
+        };
+        let client = match complete_client.take() {
+            Some(client) => client,
+            None => arguments.listing.read_listing(Listing::Page(page)).await?,
+        };
+        let ((specs, next_id), catalog) = (client.list_page(page), client.get_catalog());
+        complete_client = client.has_all_timelines().then_some(client);
+        if let Some(node) = arguments.node {
+            ensure!(
+                catalog.get_node(node).is_some(),
+                "node {node} is not registered"
+            );
+        }
+        let entries = Vec::from_iter(
+            specs
+                .into_iter()
+                .map(|spec| TimelineEntry::new(spec, &catalog)),
         );
+        first_id = first_id
+            .and(next_id)
+            .filter(|_| printed_count + entries.len() < limit);
+        if !entries.is_empty() || first_id.is_none() {
+            write_output(&format_page(
+                &entries,
+                printed_count == 0,
+                arguments.output,
+            )?)?;
+        }
+        printed_count += entries.len();
+        if first_id.is_none() {
+            return write_output(if arguments.output.json { b"]\n" } else { b"" });
+        }
     }
-    let entries: Vec<_> = (catalog.iter_timelines())
-        .filter(|spec| arguments.tenant.is_none_or(|tenant| spec.tenant == tenant))
-        .map(|spec| TimelineEntry::new(spec, &catalog))
-        .filter(|entry| {
-            arguments.node.is_none_or(|node| {
-                entry.spec.membership.contains(node) || entry.consumer_node == Some(node)
-            })
-        })
-        .collect();
-    arguments.output.print_value(&entries, |entries| {
-        format_table(
-            "TIMELINE\tTENANT\tSEGMENT\tREPLICAS\tPAGE SERVER",
-            entries.iter().map(TimelineEntry::format_row),
-        )
-    })
+}
+
+/// The pages form one table, or one JSON array without its end.
+fn format_page(
+    entries: &[TimelineEntry],
+    is_first: bool,
+    output: OutputArguments,
+) -> anyhow::Result<Vec<u8>> {
+    if output.json {
+        let mut text = serde_json::to_vec(entries)?;
+        text.pop();
+        if !is_first {
+            text.splice(..1, (!entries.is_empty()).then_some(b','));
+        }
+        return Ok(text);
+    }
+    let rows = entries.iter().map(TimelineEntry::format_row);
+    let table = format_table("TIMELINE\tTENANT\tSEGMENT\tREPLICAS\tPAGE SERVER", rows) + "\n";
+    Ok(table
+        .split_inclusive('\n')
+        .skip(usize::from(!is_first))
+        .collect::<String>()
+        .into())
 }
 
 pub(super) async fn set_consumer(arguments: SetConsumerArguments) -> anyhow::Result<()> {

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, OnceCell};
 use tonic::Code;
 use tonic::transport::Channel;
 use walbroker_catalog::{ConsumerSpec, NodeState, TimelineSpec};
-use walbroker_client::{Client, ClientSettings};
+use walbroker_client::{Client, ClientSettings, Listing};
 use walbroker_core::partial_segments::{PartialStore, list_gaps};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::protocol::{Alarm, ReplicaState};
@@ -117,7 +117,7 @@ pub(super) async fn repair_timeline(arguments: Arguments) -> anyhow::Result<()> 
 
 async fn repair_empty_timelines(arguments: &Arguments) -> anyhow::Result<()> {
     let catalog = read_catalog(&arguments.client).await?;
-    let client = Client::connect(&arguments.client).await?;
+    let client = Client::connect_with_listing(&arguments.client, Listing::All).await?;
     let repairer = &Repairer::open(client, &arguments.client.store).await?;
     let repairs = stream::iter(catalog.iter_timelines()).map(async |spec| {
         let result = repairer

@@ -26,7 +26,7 @@ pub(crate) struct Arguments {
 }
 
 pub(super) async fn watch_timelines(arguments: Arguments) -> anyhow::Result<()> {
-    let client = Client::connect(&arguments.client).await?;
+    let client = Client::connect_without_listing(&arguments.client).await?;
     let cluster = client.get_catalog_client().get_catalog().get_cluster_id();
     let participant = Participant {
         cluster,

@@ -2,6 +2,7 @@
 
 pub mod fixture;
 mod isolation;
+mod large_listings;
 mod lookups;
 mod removals;
 mod store_faults;
