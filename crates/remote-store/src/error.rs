@@ -127,6 +127,11 @@ pub enum StoreError {
     /// A change may or may not be applied.
     #[error("the catalog is unavailable: {0}")]
     CatalogUnavailable(String),
+    /// The process is too far behind to follow the chain, and needs a snapshot.
+    #[error(
+        "the catalog's batches around version {0} are deleted, and no later snapshot has been read"
+    )]
+    ClosedEpoch(CatalogVersion),
     /// A node's text of a [`CatalogError`], of a limit or of a missing permission.
     #[error("{0}")]
     CatalogRefusal(String),
@@ -156,6 +161,7 @@ impl StoreError {
                 | Self::WritesSuspended(_)
                 | Self::Contention { .. }
                 | Self::CatalogUnavailable(_)
+                | Self::ClosedEpoch(_)
         )
     }
 

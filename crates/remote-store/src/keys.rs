@@ -25,9 +25,16 @@ pub const TIMES_PREFIX: &str = "times/";
 /// Version 0.2.0 writes snapshots without the batch extension to `catalog/snapshots/`.
 pub(crate) const SNAPSHOTS_PREFIX: &str = "catalog/snapshots-v2/";
 
+pub(crate) const BATCHES_PREFIX: &str = "catalog/batches/";
+
+/// Returns the version in the key of a batch or a snapshot.
+pub(crate) fn parse_version(key: &str) -> Option<CatalogVersion> {
+    key.rsplit('/').next()?.parse().ok()
+}
+
 /// Returns the key of the catalog batch of `version`.
 pub fn format_batch_key(version: CatalogVersion) -> String {
-    format!("{CATALOG_PREFIX}batches/{version:020}")
+    format!("{BATCHES_PREFIX}{version:020}")
 }
 
 pub(crate) fn format_snapshot_key(version: CatalogVersion) -> String {

@@ -17,6 +17,9 @@ const MAX_BYTE_COUNT: usize = 2 << 20;
 /// Replaces [`MAX_BYTE_COUNT`] for batches that may still be spreading. It holds the largest commit.
 const MAX_SPREADING_BYTE_COUNT: usize = 64 << 20;
 const SPREADING_DURATION: Duration = Duration::from_secs(20);
+/// Beyond this many batches, or timelines in them, the oldest pending ones are folded into a catalog.
+const MAX_PENDING_COUNT: usize = 256;
+const MAX_PENDING_TIMELINE_COUNT: usize = 1 << 18;
 /// How long the peers of a node's usual links may take to verify a batch.
 pub(super) const VERIFIER_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -38,6 +41,9 @@ pub(super) struct ChainLog {
     recent: VecDeque<(StoredBatch, Instant)>,
     recent_byte_count: usize,
     verified_version: CatalogVersion,
+    /// The head with the oldest unverified batches, which `pending` then continues. A process that is far
+    /// behind must read to the chain's end before a peer verifies anything, and cannot hold all batches.
+    folded: Option<Arc<Catalog>>,
     /// The unverified successors of the head, each with the time at which the store returned it.
     pending: VecDeque<(StoredBatch, Instant)>,
     /// When the store last returned a new batch.
@@ -58,6 +64,7 @@ impl ChainLog {
             recent: VecDeque::new(),
             recent_byte_count: 0,
             verified_version: CatalogVersion(0),
+            folded: None,
             pending: VecDeque::new(),
             stored_time: Instant::ZERO,
         }
@@ -67,8 +74,13 @@ impl ChainLog {
         &self.head
     }
 
+    /// Returns the catalog that the first of `pending` follows.
+    fn get_pending_base(&self) -> &Arc<Catalog> {
+        self.folded.as_ref().unwrap_or(&self.head)
+    }
+
     pub(super) fn build_unverified_catalog(&self) -> Arc<Catalog> {
-        let mut catalog = self.head.clone();
+        let mut catalog = self.get_pending_base().clone();
         for (stored, _) in &self.pending {
             (Arc::make_mut(&mut catalog).apply_batches(std::slice::from_ref(&stored.batch)))
                 .expect("the pending batches follow the head");
@@ -78,7 +90,7 @@ impl ChainLog {
 
     /// Returns the version of the last pending batch, or else that of the head.
     pub(super) fn get_last_version(&self) -> CatalogVersion {
-        CatalogVersion(self.head.get_version().0 + self.pending.len() as u64)
+        CatalogVersion(self.get_pending_base().get_version().0 + self.pending.len() as u64)
     }
 
     /// Returns the position of the last pending batch.
@@ -94,7 +106,7 @@ impl ChainLog {
     pub(super) fn get_acknowledged_version(&self) -> CatalogVersion {
         let mut batches = self.pending.iter().map(|(stored, _)| &stored.batch);
         let last = batches.rfind(|batch| !self.is_from_own_node(batch));
-        last.map_or(self.head.get_version(), |batch| batch.version)
+        last.map_or(self.get_pending_base().get_version(), |batch| batch.version)
     }
 
     pub(super) fn get_verified_version(&self) -> CatalogVersion {
@@ -117,6 +129,13 @@ impl ChainLog {
     }
 
     pub(super) fn estimate_pending_work(&self) -> usize {
+        match self.folded {
+            Some(_) => usize::MAX,
+            None => self.count_pending_timelines(),
+        }
+    }
+
+    fn count_pending_timelines(&self) -> usize {
         let pending = self.pending.iter();
         pending
             .map(|(stored, _)| stored.batch.estimate_work())
@@ -145,8 +164,12 @@ impl ChainLog {
     }
 
     pub(super) fn find_batch_id(&self, version: CatalogVersion) -> Option<BatchId> {
-        match version.0.checked_sub(self.head.get_version().0) {
-            Some(0) => self.head.get_batch_id(),
+        if version == self.head.get_version() {
+            return self.head.get_batch_id();
+        }
+        let base = self.get_pending_base();
+        match version.0.checked_sub(base.get_version().0) {
+            Some(0) => base.get_batch_id(),
             Some(distance) => self.pending.get(distance as usize - 1)?.0.batch.id,
             None => self.find_batch(version.0)?.batch.id,
         }
@@ -187,6 +210,19 @@ impl ChainLog {
         last.check_continuity(&stored.batch)
             .inspect_err(|_| self.discard_pending_batches())?;
         self.pending.push_back((stored, now));
+        self.fold_pending_batches()
+    }
+
+    /// It keeps the last two, so the commits of a process that is not behind are never folded.
+    fn fold_pending_batches(&mut self) -> Result<(), BatchError> {
+        while self.pending.len() > MAX_PENDING_COUNT
+            || self.pending.len() > 2 && self.count_pending_timelines() > MAX_PENDING_TIMELINE_COUNT
+        {
+            let mut catalog = Catalog::clone(self.get_pending_base());
+            catalog.apply_batches(std::slice::from_ref(&self.pending[0].0.batch))?;
+            self.folded = Some(catalog.into());
+            self.pending.pop_front();
+        }
         Ok(())
     }
 
@@ -203,10 +239,9 @@ impl ChainLog {
         if version == self.head.get_version().next() {
             self.apply_batch(now, stored)?;
             self.verified_version = version;
-            if self
-                .pending
-                .pop_front()
-                .is_some_and(|(pending, _)| pending.batch.id != id)
+            // A folded batch cannot be compared with this one.
+            if self.folded.is_some()
+                || (self.pending.pop_front()).is_some_and(|(pending, _)| pending.batch.id != id)
             {
                 self.discard_pending_batches();
             }
@@ -227,7 +262,14 @@ impl ChainLog {
 
     /// Applies the pending batches up to `version`.
     pub(super) fn apply_pending_batches(&mut self, version: CatalogVersion) {
+        if let Some(folded) = self
+            .folded
+            .take_if(|folded| folded.get_version() <= version)
+        {
+            self.skip_to_catalog(folded);
+        }
         while self.head.get_version() < version
+            && self.folded.is_none()
             && let Some((stored, time)) = self.pending.pop_front()
         {
             self.apply_batch(time, stored)
@@ -240,6 +282,7 @@ impl ChainLog {
     }
 
     pub(super) fn discard_pending_batches(&mut self) {
+        self.folded = None;
         self.pending.clear();
     }
 
@@ -255,6 +298,25 @@ impl ChainLog {
         self.recent_byte_count += stored.encoded.len();
         self.recent.push_back((stored, now));
         Ok(())
+    }
+
+    /// Skips to `snapshot`, unless the head has passed it.
+    pub(super) fn replace_head(&mut self, snapshot: Arc<Catalog>) {
+        if snapshot.get_version() > self.head.get_version() {
+            self.discard_pending_batches();
+            self.skip_to_catalog(snapshot);
+        }
+    }
+
+    fn skip_to_catalog(&mut self, catalog: Arc<Catalog>) {
+        let previous = std::mem::replace(&mut self.head, catalog);
+        self.recent.clear();
+        self.recent_byte_count = 0;
+        self.actions.push(ChainAction::Applied {
+            batch: self.head.compute_batch(&previous).into(),
+            previous,
+            is_own: false,
+        });
     }
 
     pub(super) fn evict_batches(&mut self, now: Instant) {

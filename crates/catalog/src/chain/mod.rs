@@ -7,6 +7,7 @@
 //! node whose store is a copy acts on nothing that it reads there, and misleads no other process.
 
 mod committer;
+mod epochs;
 mod log;
 mod reader;
 mod relay;
@@ -22,6 +23,7 @@ use walbroker_core::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
 
 pub use self::committer::{CommitInputs, CommitOutcome};
 use self::committer::{Committer, STALL_TIMEOUT};
+pub use self::epochs::{EPOCH_VERSION_COUNT, Epoch};
 use self::log::ChainLog;
 use self::reader::StoreReader;
 pub use self::reader::{BatchRead, ReadEnd};
@@ -48,7 +50,8 @@ pub enum ChainAction {
     Send(LinkId, LinkMessage),
     /// The peer has sent a batch of another history.
     CloseLink(LinkId, BatchError),
-    /// Completes with [`CatalogChain::handle_read`].
+    /// Completes with [`CatalogChain::handle_read`], or with [`CatalogChain::handle_snapshot`] if it
+    /// finds its epoch closed.
     Read(BatchRead),
     /// Reads the batches of `versions`, and finds those of `timelines` that the archive of `catalog`
     /// holds. It fails if the store lacks the last batch of `catalog`, whose successor would break
@@ -59,6 +62,7 @@ pub enum ChainAction {
         timelines: Vec<TimelineId>,
     },
     /// Creates the batch unless its version exists. Completes with [`CatalogChain::handle_creation`].
+    /// A batch that it reads counts only if the epoch of its predecessor is open afterwards.
     Create {
         batch: Arc<Batch>,
         /// Whether only a read after the write may complete it, because no other node verifies the batch.
@@ -231,6 +235,13 @@ impl CatalogChain {
         self.reader.handle_read(now, &mut self.log, result)
     }
 
+    /// Completes [`ChainAction::Read`] with the store's latest snapshot. The driver has compared the
+    /// head with the record of its closed epoch, so the snapshot continues it.
+    pub fn handle_snapshot(&mut self, snapshot: Arc<Catalog>) {
+        self.log.replace_head(snapshot);
+        self.reader.restart_reads();
+    }
+
     /// Adds a link, whose messages arrive in order.
     pub fn add_link(&mut self, link: LinkId, peer: LinkPeer) {
         self.relay.add_link(link, peer, self.log.node);
@@ -244,7 +255,8 @@ impl CatalogChain {
     /// Handles a message from the other end of `link`.
     pub fn handle_message(&mut self, now: Instant, link: LinkId, message: LinkMessage) {
         if let LinkMessage::Status(status) = &message {
-            self.reader.handle_announcement(status.version);
+            self.reader
+                .handle_announcement(status.version, status.batch_id);
         }
         self.relay.handle_message(now, &mut self.log, link, message);
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use walbroker_core::{CatalogVersion, Instant};
+use walbroker_core::{BatchId, CatalogVersion, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::log::ChainLog;
@@ -20,6 +20,8 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(25);
 const REQUIRED_ABSENCE_COUNT: u32 = 2;
 const MIN_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_PARALLEL_READS: u64 = 64;
+/// A read asks for about this many timelines, if its batches are like those of the last one.
+const MAX_READ_TIMELINE_COUNT: u64 = 1 << 19;
 /// Exceeds the number of commits that complete during one read.
 const READ_AHEAD_COUNT: u64 = 3;
 /// A poll leaves a larger batch to the relay, for as long as the store would take to serve it to
@@ -27,6 +29,8 @@ const READ_AHEAD_COUNT: u64 = 3;
 const MAX_POLLED_BYTES: u64 = 256 << 10;
 const STORE_BYTES_PER_SECOND: f64 = 200e6;
 const MAX_DEFERRAL: Duration = Duration::from_secs(10);
+/// One in this many idle polls checks the epoch, so that a process without a peer finds it closed.
+const EPOCH_CHECK_INTERVAL: u64 = 16;
 
 /// A read of consecutive batches.
 #[derive(Clone, Debug, Default)]
@@ -38,6 +42,10 @@ pub struct BatchRead {
     pub predecessor: Option<CatalogPosition>,
     /// Whether an answer rests on [`ReadEnd::Absent`], which then needs more evidence than a 404.
     pub needs_confirmed_end: bool,
+    /// Whether to check the epoch concurrently. See also [`Self::needs_final_epoch_check`].
+    pub checks_epoch: bool,
+    /// A batch that some process had before the read.
+    pub announced_id: Option<BatchId>,
 }
 
 /// What follows the batches that a read has returned.
@@ -81,6 +89,8 @@ pub(super) struct StoreReader {
     in_flight: Option<ReadPurpose>,
     /// Where the last read has started.
     first_version: u64,
+    /// The limit on the batches of the next read. It grows while they are small.
+    max_batch_count: u64,
     /// The batches that the current poll has found.
     found_count: u64,
     /// When the last poll has ended or the last read has failed.
@@ -90,6 +100,7 @@ pub(super) struct StoreReader {
     needs_refresh: bool,
     /// The latest version that a peer has announced, until a read fails to find it.
     announced_version: CatalogVersion,
+    announced_id: Option<BatchId>,
     /// Whether an announcement has arrived since the last read has started.
     has_new_announcement: bool,
     /// The version of an oversized batch, and when to read it unless it has been relayed.
@@ -104,12 +115,14 @@ impl StoreReader {
             read_count: 0,
             in_flight: None,
             first_version: 0,
+            max_batch_count: READ_AHEAD_COUNT + 1,
             found_count: 0,
             end_time: now,
             has_failed: false,
             has_found_end: false,
             needs_refresh: false,
             announced_version: CatalogVersion(0),
+            announced_id: None,
             has_new_announcement: false,
             deferral: None,
             confirmations: Vec::new(),
@@ -134,9 +147,11 @@ impl StoreReader {
         self.needs_refresh = true;
     }
 
-    pub(super) fn handle_announcement(&mut self, version: CatalogVersion) {
-        self.has_new_announcement |= version >= self.announced_version;
-        self.announced_version = self.announced_version.max(version);
+    pub(super) fn handle_announcement(&mut self, version: CatalogVersion, id: Option<BatchId>) {
+        if version >= self.announced_version {
+            (self.announced_version, self.announced_id) = (version, id);
+            self.has_new_announcement = true;
+        }
     }
 
     pub(super) fn confirm_head(
@@ -222,9 +237,12 @@ impl StoreReader {
         let first = last_version.0 + 1;
         self.first_version = first;
         log.actions.push(ChainAction::Read(BatchRead {
-            versions: first..first + count.clamp(1, MAX_PARALLEL_READS),
+            versions: first..first + count.clamp(1, self.max_batch_count),
             max_bytes: is_limited.then_some(MAX_POLLED_BYTES),
             predecessor: log.get_pending_position(),
+            checks_epoch: purpose == ReadPurpose::Announcement
+                || self.read_count % EPOCH_CHECK_INTERVAL == 1,
+            announced_id: self.announced_id,
             needs_confirmed_end: self
                 .confirmations
                 .iter()
@@ -265,6 +283,18 @@ impl StoreReader {
     ) -> Result<(), ChainError> {
         let batch_count = batches.len() as u64;
         let next_version = CatalogVersion(self.first_version + batch_count);
+        if let Some(work) = batches
+            .iter()
+            .map(|stored| stored.batch.estimate_work())
+            .max()
+        {
+            let count = (4 * batch_count)
+                .max(READ_AHEAD_COUNT + 1)
+                .max(self.max_batch_count);
+            self.max_batch_count = count
+                .min(MAX_READ_TIMELINE_COUNT / (work as u64 + 1))
+                .clamp(2, MAX_PARALLEL_READS);
+        }
         for batch in batches {
             log.accept_stored_batch(now, batch)?;
         }
@@ -303,6 +333,14 @@ impl StoreReader {
             }
         }
         Ok(())
+    }
+
+    /// Ends a read that has found its epoch closed. Earlier 404s may have been those of deleted batches.
+    pub(super) fn restart_reads(&mut self) {
+        (self.in_flight, self.has_failed, self.found_count) = (None, false, 1);
+        for confirmation in &mut self.confirmations {
+            confirmation.absence_count = 0;
+        }
     }
 
     fn finish_poll(&mut self, now: Instant, has_found_end: bool) {

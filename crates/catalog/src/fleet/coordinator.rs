@@ -187,12 +187,13 @@ impl Coordinator {
         }
         let liveness = iter_log_nodes(catalog).map(|node| (node.id, LIVENESS_TIMELINE));
         let moving = self.active_moves.iter().flat_map(|(&timeline, active)| {
-            // The liveness probe shows when a dead node returns.
+            // The liveness probe shows when a dead node returns. Without the leaving node, no staying
+            // member's failure ends the move, so their answers only explain a stall.
             let is_dead = |node| self.silent_nodes.contains(&node) && is_excluded(catalog, node);
-            let members = active
-                .members
-                .into_iter()
-                .filter(move |&node| !is_dead(node));
+            let needs_members =
+                !is_dead(active.leaving) || now - active.advance_time > STAYING_FAILURE_TIMEOUT;
+            let members =
+                (active.members.into_iter()).filter(move |&node| needs_members && !is_dead(node));
             let nodes = members.chain([active.joining]);
             nodes.map(move |node| (node, timeline))
         });

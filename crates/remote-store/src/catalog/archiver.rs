@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use walbroker_catalog::chain::Epoch;
 use walbroker_catalog::{Batch, MAX_TOMBSTONE_COUNT, Proposal};
 use walbroker_core::{CatalogVersion, FormatLevel};
 
@@ -23,6 +24,8 @@ pub(super) struct Archiver {
     change_count: AtomicUsize,
     /// That of the last snapshot of this process. It is locked while the next builds on it.
     snapshot_version: tokio::sync::Mutex<CatalogVersion>,
+    /// This process has deleted the batches below it. It is locked during a deletion.
+    pruned_epoch: tokio::sync::Mutex<Epoch>,
     /// The sequence number of the last archive that this process has stored. It is locked from
     /// reading the old archive until the new one is committed.
     stored_sequence: tokio::sync::Mutex<u64>,
@@ -64,9 +67,23 @@ impl CatalogFollower {
     async fn write_snapshot(&self) -> Result<(), StoreError> {
         let mut version = self.archiver.snapshot_version.lock().await;
         let head = self.get_head();
-        if *version < head.get_version() {
-            self.store.write_snapshot(&head).await?;
-            *version = head.get_version();
+        if *version >= head.get_version() {
+            return Ok(());
+        }
+        self.store.write_snapshot(&head).await?;
+        *version = head.get_version();
+        drop(version);
+        // Release 0.5.0 would take a deleted batch for the end of the chain. A client would delay its caller.
+        let first_epoch = Epoch::from_version(head.get_version()).get_first_retained();
+        if head.get_format_level() > FormatLevel::POSITIONAL
+            && self.get_node().is_some()
+            && let Ok(mut pruned_epoch) = self.archiver.pruned_epoch.try_lock()
+            && *pruned_epoch < first_epoch
+        {
+            match self.store.prune_chain(first_epoch).await {
+                Ok(()) => *pruned_epoch = first_epoch,
+                Err(error) => tracing::warn!(%error, "cannot delete old catalog batches"),
+            }
         }
         Ok(())
     }

@@ -1,5 +1,5 @@
 //! Reads and extends the chain. Batch N is created only by a process that has read batch N - 1,
-//! and no batch is ever deleted, so the first missing key is the end of the chain.
+//! so the first missing key of an open epoch is the end of the chain.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -86,7 +86,7 @@ impl RemoteStore {
     ) -> Result<Option<bool>, StoreError> {
         let key = format_batch_key(position.version);
         let stored = match self.read_part(&key, Some(0..HEADER_BYTES)).await {
-            Err(StoreError::NotFound { .. }) => return Ok(None),
+            Err(StoreError::NotFound { .. }) => return self.find_closed_position(position).await,
             result => decode_position(&result?.data),
         };
         let comparable = stored.map(|stored| CatalogPosition {
@@ -98,7 +98,9 @@ impl RemoteStore {
         }
         // Only the checksum tells another batch from a damaged reply.
         let batch = self.read_batch(key).await?;
-        Ok(batch.map(|batch| position.matches_batch(&batch)))
+        // In a closed epoch, a process that was paused may have created the key again.
+        let closed = self.find_closed_position(position).await?;
+        Ok(closed.or(batch.map(|batch| position.matches_batch(&batch))))
     }
 
     /// Returns whether `encoded` became batch `version`. False means that another batch did.
@@ -156,10 +158,19 @@ impl RemoteStore {
         let (encoded, batch) =
             run_work(batch.estimate_work(), move || (encode_batch(&batch), batch)).await;
         match self.create_object(&key, encoded.clone()).await {
-            Err(StoreError::Mismatch { .. }) => self.read_existing_batch(batch.version).await,
-            Ok(_) if needs_read_back => self.read_existing_batch(batch.version).await,
-            result => result.map(|_| StoredBatch { batch, encoded }),
+            Ok(_) if !needs_read_back => return Ok(StoredBatch { batch, encoded }),
+            Ok(_) | Err(StoreError::Mismatch { .. }) => {}
+            Err(error) => return Err(error),
         }
+        let (winner, ()) = tokio::try_join!(
+            self.read_existing_batch(batch.version),
+            self.confirm_open_epoch(batch.base_version)
+        )?;
+        // Another batch may have been created after that check.
+        if winner.batch.id != batch.id {
+            self.confirm_open_epoch(batch.base_version).await?;
+        }
+        Ok(winner)
     }
 
     pub(super) async fn read_commit_inputs(
@@ -204,11 +215,25 @@ impl RemoteStore {
         read: BatchRead,
     ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
         // A copy that another fleet has adopted continues the chain with that fleet's changes.
-        self.run_confirmed(self.read_chain(read)).await
+        let version = read.get_base_version();
+        let check = read.checks_epoch.then(|| self.require_open_epoch(version));
+        let (result, check) = tokio::join!(
+            self.run_confirmed(self.read_chain(read.clone())),
+            OptionFuture::from(check)
+        );
+        if result.as_ref().is_err_and(StoreError::is_wrong_store) {
+            return result;
+        }
+        check.transpose()?;
+        let (batches, end) = result?;
+        if read.needs_final_epoch_check(&batches, end) {
+            self.confirm_open_epoch(version).await?;
+        }
+        Ok((batches, end))
     }
 
     async fn read_chain(&self, read: BatchRead) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
-        let base_version = CatalogVersion(read.versions.start - 1);
+        let base_version = read.get_base_version();
         let check = (read.predecessor).map(|position| self.check_catalog_position(position));
         // The listing precedes the GETs, so that a new commit cannot make it contradict their 404.
         let listing = (read.needs_confirmed_end).then(|| self.list_batches_after(base_version));
@@ -289,7 +314,7 @@ impl RemoteStore {
     }
 
     /// Returns the entries that `node` has had up to `version`, back to one below `min_generation`. It
-    /// reads every batch since then.
+    /// reads every batch since then, and returns none if one of those is deleted.
     pub async fn read_node_history(
         &self,
         node: NodeId,
@@ -300,21 +325,27 @@ impl RemoteStore {
             .map(|version| self.read_existing_batch(CatalogVersion(version)))
             .buffered(MAX_PARALLEL_READS as usize);
         let mut entries = Vec::<NodeSpec>::new();
-        while entries
-            .last()
-            .is_none_or(|spec| spec.generation >= min_generation)
-            && let Some(stored) = batches.try_next().await?
+        let (mut first_version, mut result) = (version.next(), Ok(()));
+        while result.is_ok()
+            && (entries.last()).is_none_or(|spec| spec.generation >= min_generation)
+            && let Some(stored) = batches.next().await
         {
-            entries.extend(
-                stored
-                    .batch
-                    .nodes
-                    .iter()
-                    .find(|spec| spec.id == node)
-                    .cloned(),
-            );
+            first_version.0 -= 1;
+            result = stored.map(|stored| {
+                entries.extend(
+                    stored
+                        .batch
+                        .nodes
+                        .iter()
+                        .find(|spec| spec.id == node)
+                        .cloned(),
+                )
+            });
         }
-        Ok(entries)
+        match self.confirm_open_epoch(first_version).await {
+            Err(StoreError::ClosedEpoch(_)) => Ok(Vec::new()),
+            check => check.and(result).map(|()| entries),
+        }
     }
 
     /// Returns every batch after `version` that existed when the call began.
@@ -348,7 +379,7 @@ impl RemoteStore {
                 } else if has_found_end && next_version <= self.get_expected_version() {
                     return Err(StoreError::UnconfirmedAbsence { key });
                 } else if has_found_end {
-                    return Ok(batches);
+                    return self.confirm_open_epoch(version).await.map(|()| batches);
                 }
                 (has_found_end, count) = (true, 1);
                 tokio::time::sleep(END_CONFIRMATION_DELAY).await;
@@ -376,8 +407,8 @@ impl RemoteStore {
         read.retry(backoff).await.map(Some)
     }
 
-    /// Returns keys that override a 404, or `None` if the listing has failed. No batch is ever
-    /// deleted, so it stays cheap on a versioned bucket. A directory is not listed, because that
+    /// Returns keys that override a 404, or `None` if the listing has failed. It starts after every
+    /// deleted batch, so it stays cheap on a versioned bucket. A directory is not listed, because that
     /// would visit every batch.
     async fn list_batches_after(
         &self,

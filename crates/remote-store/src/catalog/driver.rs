@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use itertools::Either::{self, Left, Right};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
@@ -140,10 +141,27 @@ impl ChainDriver {
                 self.close_link(link);
             }
             ChainAction::Read(read) => {
+                let head = self.chain.get_head().clone();
+                let request = async move {
+                    match store.read_batches(read).await {
+                        Err(StoreError::ClosedEpoch(_)) => store
+                            .load_successor(&head)
+                            .await
+                            .map(|catalog| Right(Arc::new(catalog))),
+                        result => result.map(Left),
+                    }
+                };
                 self.start_request(
-                    async move { store.read_batches(read).await },
-                    |(batches, _)| batches.iter().map(estimate_work).sum(),
+                    request,
+                    |result| result.as_ref().either(|(batches, _)| batches.iter().map(estimate_work).sum(), |_| usize::MAX),
                     |driver, result| {
+                        let result = match result {
+                            Ok(Right(snapshot)) => {
+                                tracing::warn!(version = %snapshot.get_version(), "continuing from a catalog snapshot");
+                                return driver.chain.handle_snapshot(snapshot);
+                            }
+                            result => result.map(Either::unwrap_left),
+                        };
                         let had_failed = driver.read_error.take().is_some();
                         let result = result.map_err(|error| driver.read_error = Some(error)).ok();
                         let result = driver.chain.handle_read(driver.now(), result);

@@ -25,6 +25,7 @@ cfg_if::cfg_if! {
         mod follower;
         mod hedging;
         mod node_comparison;
+        mod pruning;
         mod recovery;
         mod snapshots;
         mod store_client;

@@ -12,7 +12,7 @@ use super::chain::apply_batches;
 use super::deletion_log::read_deletions;
 use super::format::encode_batch;
 use crate::blocking::run_blocking;
-use crate::keys::{CATALOG_PREFIX, format_batch_key};
+use crate::keys::{BATCHES_PREFIX, format_batch_key, parse_version};
 use crate::{RemoteStore, StoreError};
 
 /// Reads a node's catalog cache without a store, with a tombstone for each archived deletion
@@ -72,11 +72,8 @@ impl RemoteStore {
             true => known.clone(),
             false => known.to_ancestor(&catalog),
         };
-        let batches = self
-            .list_objects(&format!("{CATALOG_PREFIX}batches/"))
-            .await?;
-        let versions =
-            (batches.iter()).filter_map(|object| object.key.rsplit('/').next()?.parse().ok());
+        let batches = self.list_objects(BATCHES_PREFIX).await?;
+        let versions = (batches.iter()).filter_map(|object| parse_version(&object.key));
         let last_stored_version = versions.max().unwrap_or(version);
         let (mut is_merged, mut reported_entries) = (false, BTreeSet::new());
         loop {

@@ -9,6 +9,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutOptions;
 use tokio::sync::mpsc;
+use walbroker_catalog::chain::Epoch;
 use walbroker_catalog::{
     Batch, Catalog, CatalogScope, MAX_PART_TIMELINE_COUNT, SnapshotIndex, SnapshotObject,
     SnapshotPart,
@@ -19,7 +20,7 @@ use super::chain::{MAX_PARALLEL_READS, apply_batches, apply_in_turn, ignore_tran
 use super::format::{append_record, decode_batch, encode_batch, read_record};
 use crate::blocking::run_blocking;
 use crate::envelope::Envelope;
-use crate::keys::{SNAPSHOTS_PREFIX, format_snapshot_key};
+use crate::keys::{SNAPSHOTS_PREFIX, format_snapshot_key, parse_version};
 use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
@@ -60,19 +61,31 @@ fn create_object_name(catalog: &Catalog) -> SnapshotObject {
 }
 
 impl RemoteStore {
-    /// Returns the latest snapshot that is intact. `scope` is not that of a node.
+    /// Returns the latest snapshot that is intact.
     pub(super) async fn load_latest_snapshot(
         &self,
         scope: CatalogScope,
     ) -> Result<Option<Catalog>, StoreError> {
+        // The final owners of the shards decide which timelines a node has.
+        if let CatalogScope::Node(_) = scope {
+            let catalog = Box::pin(self.load_latest_snapshot(CatalogScope::All)).await?;
+            return Ok(run_blocking(move || Some(catalog?.restrict_scope(scope))).await);
+        }
         let hint = self.read_object(HINT_KEY).await?;
-        let hinted_key = hint
-            .and_then(|hint| HINT_ENVELOPE.decode_value(HINT_KEY, &hint).ok())
-            .map(format_snapshot_key);
-        if let Some(key) = &hinted_key
-            && let Some(catalog) = skip_damage(self.load_snapshot(key, scope).await)?
+        if let Some(version) =
+            hint.and_then(|hint| HINT_ENVELOPE.decode_value(HINT_KEY, &hint).ok())
         {
-            return Ok(Some(catalog));
+            let key = format_snapshot_key(version);
+            // An author that was paused may have overwritten the hint.
+            let load = async {
+                tokio::try_join!(
+                    self.load_snapshot(&key, scope),
+                    self.require_open_epoch(version)
+                )
+            };
+            if let Some((catalog, ())) = skip_damage(load.await)? {
+                return Ok(Some(catalog));
+            }
         }
         let objects = ignore_transient_error(self.list_objects(SNAPSHOTS_PREFIX).await)?;
         for object in objects.into_iter().flatten().rev() {
@@ -154,9 +167,6 @@ impl RemoteStore {
         } else {
             None
         };
-        let base_versions = (index.iter())
-            .flat_map(|index| [index.previous_base_version, index.base.version])
-            .collect();
         let encoded = run_blocking(move || match index {
             Some(index) => encode_batch(&catalog.to_snapshot_index(index)),
             None => encode_batch(&catalog.to_snapshot()),
@@ -170,38 +180,55 @@ impl RemoteStore {
         }
         let hint = HINT_ENVELOPE.encode_value(&position.version);
         self.send_put(HINT_KEY, hint, PutOptions::default()).await?;
-        self.delete_old_snapshots(position.version, base_versions)
-            .await
+        self.delete_old_snapshots().await
     }
 
-    /// Keeps the latest snapshots, and those of `base_versions`: all later ones share one base,
-    /// so a reader needs the earlier base if that is damaged.
-    async fn delete_old_snapshots(
-        &self,
-        version: CatalogVersion,
-        base_versions: Vec<CatalogVersion>,
-    ) -> Result<(), StoreError> {
-        let base_keys = Vec::from_iter(base_versions.iter().copied().map(format_snapshot_key));
+    /// Keeps the latest snapshots, and the first of each open epoch. A reader needs those if the
+    /// later ones are damaged, or were deleted while a backup was copying the store.
+    async fn delete_old_snapshots(&self) -> Result<(), StoreError> {
         let snapshots = self.list_objects(SNAPSHOTS_PREFIX).await?;
-        let mut keys = Vec::from_iter(snapshots.into_iter().map(|object| object.key));
-        let retained_keys = keys.split_off(keys.len().saturating_sub(RETAINED_SNAPSHOT_COUNT));
-        let first_key = match &base_keys[..] {
-            [previous_key, key] => retained_keys.contains(key).then_some(previous_key),
-            // The catalog has become small, if it has had parts.
-            _ if retained_keys.last() == Some(&format_snapshot_key(version)) => {
-                retained_keys.first()
+        let mut versions = Vec::from_iter(
+            snapshots
+                .iter()
+                .filter_map(|object| parse_version(&object.key)),
+        );
+        let latest = versions.split_off(versions.len().saturating_sub(RETAINED_SNAPSHOT_COUNT));
+        let first_epoch =
+            Epoch::from_version(latest.last().copied().unwrap_or_default()).get_first_retained();
+        let (mut anchors, mut keys) = (Vec::<CatalogVersion>::new(), Vec::new());
+        for version in versions {
+            let epoch = Epoch::from_version(version);
+            // The chain replaces an anchor of epoch 0 for as long as that could be retained.
+            if epoch >= first_epoch.max(Epoch(1))
+                && anchors.last().copied().map(Epoch::from_version) != Some(epoch)
+            {
+                anchors.push(version);
+            } else {
+                keys.push(format_snapshot_key(version));
             }
-            _ => None,
-        };
-        if let Some(first_key) = first_key {
-            let first_part_key = first_key.replace(SNAPSHOTS_PREFIX, PARTS_PREFIX);
-            let parts = self.list_objects(PARTS_PREFIX).await?.into_iter();
-            let part_keys = parts.map(|object| object.key);
-            self.delete_objects(part_keys.filter(|key| *key < first_part_key).collect())
-                .await?;
         }
-        keys.retain(|key| !base_keys.contains(key));
-        self.delete_objects(keys).await
+        self.delete_objects(keys).await?;
+
+        let parts = self.list_objects(PARTS_PREFIX).await?;
+        let Some(&oldest_version) = anchors
+            .first()
+            .or(latest.first())
+            .filter(|_| !parts.is_empty())
+        else {
+            return Ok(());
+        };
+        let oldest = self
+            .read_and_decode(&format_snapshot_key(oldest_version), decode_batch)
+            .await?;
+        let min_version = CatalogVersion(first_epoch.get_versions().start).min(oldest_version);
+        // A concurrent author may have added to the previous base, in a later snapshot.
+        let version = oldest
+            .snapshot_index
+            .map_or(min_version, |index| index.previous_base_version);
+        let first_key = format_part_key(SnapshotObject { version, nonce: 0 }, "");
+        let keys = parts.into_iter().map(|object| object.key);
+        self.delete_objects(keys.filter(|key| *key < first_key).collect())
+            .await
     }
 
     /// Stores a pack with the batches since the previous snapshot, or else a new base.
@@ -341,7 +368,11 @@ fn decode_pack(key: &str, mut content: &[u8]) -> Result<Vec<Batch>, StoreError> 
 /// An older snapshot and the chain hold everything that a damaged or deleted one does.
 fn skip_damage<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
     match result {
-        Err(error @ (StoreError::Corrupt { .. } | StoreError::NotFound { .. })) => {
+        Err(
+            error @ (StoreError::Corrupt { .. }
+            | StoreError::NotFound { .. }
+            | StoreError::ClosedEpoch(_)),
+        ) => {
             tracing::warn!(%error, "skipping a catalog snapshot");
             Ok(None)
         }

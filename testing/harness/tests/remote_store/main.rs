@@ -11,5 +11,6 @@ mod history;
 mod identity;
 mod objects;
 mod partials;
+mod pruning;
 mod snapshots;
 mod validation;

@@ -82,16 +82,14 @@ async fn snapshot_stores_only_the_changes_until_a_new_base_is_due() {
             }
             _ => base_versions.push(version),
         }
-        assert_eq!(
-            parts[0].0,
-            base_versions[base_versions.len().saturating_sub(2)]
-        );
         assert_equal(
             &store.load_catalog(CatalogScope::All).await.unwrap(),
             &expected,
         );
     }
     assert!(pack_count >= 2);
+    commit_until_snapshot(&client).await;
+    assert_eq!(list_parts(directory.path())[0].0, base_versions[1]);
 }
 
 #[tokio::test]

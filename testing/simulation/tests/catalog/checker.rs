@@ -73,9 +73,16 @@ impl World {
         stored.is_some_and(|stored| *stored.batch == *batch)
     }
 
-    pub(crate) fn check_application(&self, process: ProcessId, batch: &Batch) {
+    pub(crate) fn check_application(&mut self, process: ProcessId, batch: &Batch) {
+        self.paths
+            .extend((batch.version > batch.base_version.next()).then_some("skipped"));
+        let stored = self.stores[ORIGINAL_STORE].get(&batch.version.0);
+        let is_snapshot =
+            self.paths.contains("snapshot") || batch.version > batch.base_version.next();
         assert!(
-            self.is_stored(batch) || !self.is_checked(process.index),
+            self.is_stored(batch)
+                || is_snapshot && stored.is_some_and(|stored| stored.batch.id == batch.id)
+                || !self.is_checked(process.index),
             "an applied batch is not in the store: version {} in process {}",
             batch.version,
             process.index

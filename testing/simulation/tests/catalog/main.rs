@@ -7,6 +7,7 @@
 mod checker;
 mod dropped_writes;
 mod faults;
+mod pruning;
 mod races;
 mod redirections;
 mod store;
@@ -77,10 +78,18 @@ fn no_node_applies_or_extends_a_batch_from_a_changed_copy() {
 }
 
 #[test]
+fn no_process_acts_on_a_batch_that_was_created_again_after_its_deletion() {
+    let paths = run_seeds(pruning::run_seed, 0..400, 2);
+    for path in ["recreated", "recreated_read", "snapshot"] {
+        assert!(paths.contains(path), "no seed has reached {path}");
+    }
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn many_seeds_pass() {
     let thread_count = std::thread::available_parallelism().unwrap().get();
-    for run_seed in [faults::run_seed, redirections::run_seed] {
+    for run_seed in [faults::run_seed, redirections::run_seed, pruning::run_seed] {
         run_seeds(run_seed, 0..100_000, thread_count);
     }
 }

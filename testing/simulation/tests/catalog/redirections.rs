@@ -28,7 +28,8 @@ pub(crate) fn run_seed(seed: u64) -> BTreeSet<&'static str> {
     }
     for _ in 0..ROUND_COUNT {
         world.open_ring(node_count);
-        world.create_changed_copy();
+        let batch_count = world.rng.random_range(0..4);
+        world.extend_store(COPIED_STORE, batch_count);
         for store in [COPIED_STORE, ORIGINAL_STORE] {
             for process in &mut world.processes[..redirected_count] {
                 process.store = store;
@@ -48,13 +49,37 @@ pub(crate) fn run_seed(seed: u64) -> BTreeSet<&'static str> {
     finish_seed(world, node_count)
 }
 
+/// Both stores have more new batches than a node keeps pending, or relays.
+#[test]
+fn node_that_is_far_behind_applies_its_folded_batches_only_if_they_are_verified() {
+    for seed in 0..10 {
+        let mut world = World::new(seed);
+        let head = world.create_cluster();
+        for index in 0..4 {
+            world.start_process(index, Some(NodeId(index as u32)), head.clone());
+        }
+        for indexes in [[1, 2], [2, 3], [3, 1]] {
+            world.open_link(indexes);
+        }
+        for store in [COPIED_STORE, ORIGINAL_STORE] {
+            world.extend_store(store, 1500);
+        }
+        world.processes[0].store = COPIED_STORE;
+        world.advance_time(Duration::from_secs(10));
+        world.open_ring(4);
+        world.advance_time(Duration::from_secs(10));
+        assert!(finish_seed(world, 4).contains("skipped"));
+    }
+}
+
 impl World {
-    fn create_changed_copy(&mut self) {
+    /// Gives `store` the original's batches, and `batch_count` more.
+    fn extend_store(&mut self, store: usize, batch_count: i32) {
         let mut copy = self.stores[ORIGINAL_STORE].clone();
         let batches = Vec::from_iter(copy.values().map(|stored| Batch::clone(&stored.batch)));
         let mut catalog = Catalog::new(batches[0].cluster);
         catalog.apply_batches(&batches).unwrap();
-        for _ in 0..self.rng.random_range(0..4) {
+        for _ in 0..batch_count {
             let mut batch = catalog
                 .plan_batch([Change::AdvanceGeneration(NodeId(2))])
                 .unwrap();
@@ -62,6 +87,6 @@ impl World {
             catalog.apply_batches(std::slice::from_ref(&batch)).unwrap();
             copy.insert(batch.version.0, store_batch(batch.into(), false));
         }
-        self.stores[COPIED_STORE] = copy;
+        self.stores[store] = copy;
     }
 }

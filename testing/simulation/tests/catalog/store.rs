@@ -25,11 +25,25 @@ impl World {
             self.processes[process.index].store,
             self.draw_store_latency(),
         );
+        // The earliest time at which a concurrent check can see the store.
+        let earlier_pruning = self.pruning.clone();
         self.schedule_event(delay, move |world| {
             let (has_failed, delay) = (world.draw_fault(), world.draw_store_latency());
             match action {
                 ChainAction::Read(read) => {
-                    let result = (!has_failed).then(|| world.read_batches(process, store, read));
+                    let result =
+                        (!has_failed).then(|| world.read_batches(process, store, read.clone()));
+                    let version = read.get_base_version();
+                    if let Some((batches, end)) = &result
+                        && (read.checks_epoch && earlier_pruning.is_closed(version)
+                            || read.needs_final_epoch_check(batches, *end)
+                                && world.pruning.is_closed(version))
+                    {
+                        let snapshot = world.load_snapshot();
+                        return world.schedule_input(delay, process, |chain, _| {
+                            chain.handle_snapshot(snapshot)
+                        });
+                    }
                     world.schedule_input(delay, process, |chain, now| {
                         _ = chain.handle_read(now, result)
                     });
@@ -43,7 +57,7 @@ impl World {
                     let has_failed =
                         has_failed || !world.has_position(store, catalog.get_position());
                     let read_batch =
-                        |version| Some(Batch::clone(&world.stores[store].get(&version)?.batch));
+                        |version| Some(Batch::clone(&world.find_batch(store, version)?.batch));
                     let batches = versions.map(read_batch).collect::<Option<_>>();
                     let inputs = batches.filter(|_| !has_failed).map(|batches| CommitInputs {
                         batches,
@@ -68,6 +82,8 @@ impl World {
                     // The loser of a race reads the winner's batch in another round trip.
                     let has_lost =
                         (winner.as_ref()).is_some_and(|it| it.batch.id != batch.batch.id);
+                    let is_closed = world.pruning.is_closed(batch.batch.base_version);
+                    let winner = winner.filter(|_| !(is_closed && (has_lost || needs_read_back)));
                     let latency = world.store_latency.filter(|_| has_lost);
                     let delay = delay + 2 * latency.unwrap_or_default();
                     if has_failed && world.rng.random_bool(0.7) {
@@ -93,15 +109,33 @@ impl World {
     }
 
     fn create_batch(&mut self, store: usize, stored: StoredBatch) -> StoredBatch {
-        self.stores[store]
-            .entry(stored.batch.version.0)
-            .or_insert(stored)
-            .clone()
+        let version = stored.batch.version.0;
+        let batches = if self.pruning.is_deleted(version) {
+            self.paths.insert("recreated");
+            &mut self.pruning.recreated_batches
+        } else {
+            &mut self.stores[store]
+        };
+        batches.entry(version).or_insert(stored).clone()
+    }
+
+    fn find_batch(&mut self, store: usize, version: u64) -> Option<StoredBatch> {
+        if !self.pruning.is_deleted(version) {
+            return self.stores[store].get(&version).cloned();
+        }
+        let stored = self.pruning.recreated_batches.get(&version).cloned()?;
+        self.paths.insert("recreated_read");
+        Some(stored)
     }
 
     fn has_position(&self, store: usize, position: CatalogPosition) -> bool {
-        let stored = self.stores[store].get(&position.version.0);
-        stored.is_some_and(|stored| position.matches_batch(&stored.batch))
+        // The record of a closed epoch has the ids of its batches.
+        [&self.stores[store], &self.pruning.recreated_batches]
+            .iter()
+            .any(|batches| {
+                (batches.get(&position.version.0))
+                    .is_some_and(|stored| position.matches_batch(&stored.batch))
+            })
     }
 
     /// The store never gives one process two false 404s in a row.
@@ -120,7 +154,7 @@ impl World {
             return (batches, ReadEnd::Diverged);
         }
         for version in read.versions {
-            let Some(stored) = self.stores[store].get(&version).cloned() else {
+            let Some(stored) = self.find_batch(store, version) else {
                 self.misinformed_processes.remove(&process);
                 return (batches, ReadEnd::Absent);
             };

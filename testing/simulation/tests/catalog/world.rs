@@ -13,6 +13,7 @@ use walbroker_catalog::chain::{
 use walbroker_core::{Instant, NodeId};
 
 use crate::checker::Checker;
+use crate::pruning::Pruning;
 
 pub(crate) const ORIGINAL_STORE: usize = 0;
 pub(crate) const COPIED_STORE: usize = 1;
@@ -57,6 +58,7 @@ pub(crate) struct World {
     pub(crate) store_latency: Option<Duration>,
     /// Whether the store acknowledges the next batch without storing it.
     pub(crate) drops_next_put: bool,
+    pub(crate) pruning: Pruning,
     pub(crate) checker: Checker,
     pub(crate) paths: BTreeSet<&'static str>,
     links: BTreeMap<LinkId, Link>,
@@ -75,6 +77,7 @@ impl World {
             fault_probability: 0.0,
             store_latency: None,
             drops_next_put: false,
+            pruning: Pruning::default(),
             checker: Checker::default(),
             paths: BTreeSet::new(),
             links: BTreeMap::new(),

@@ -5,8 +5,8 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use serde_json::json;
 use walbroker_catalog::{
-    Catalog, Change, ConsumerSpec, Listing, MAX_PAGE_TIMELINE_COUNT, TimelineLink, TimelinePage,
-    TimelineRequest, TimelineSpec,
+    Catalog, Change, ConsumerSpec, Listing, TimelineLink, TimelinePage, TimelineRequest,
+    TimelineSpec,
 };
 use walbroker_client::ClientSettings;
 use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
@@ -14,6 +14,9 @@ use walbroker_remote_store::{CatalogClient, MAX_CHANGES_PER_COMMIT};
 
 use crate::catalog::{ListingArguments, open_catalog_as_administrator};
 use crate::output::{OutputArguments, format_optional, format_table, write_output};
+
+/// The command then needs about 45 MiB.
+const PAGE_TIMELINE_COUNT: usize = 25_000;
 
 #[derive(clap::Args)]
 #[group(id = "consumer", multiple = false)]
@@ -193,7 +196,7 @@ pub(super) async fn list_timelines(arguments: ListArguments) -> anyhow::Result<(
             tenant: arguments.tenant,
             node: arguments.node,
             first_id: first_id.unwrap_or_default(),
-            max_count: first_id.map_or(0, |_| MAX_PAGE_TIMELINE_COUNT.min(limit - printed_count)),
+            max_count: first_id.map_or(0, |_| PAGE_TIMELINE_COUNT.min(limit - printed_count)),
         };
         let client = match complete_client.take() {
             Some(client) => client,
