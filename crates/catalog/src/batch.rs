@@ -64,6 +64,15 @@ impl Batch {
         !(self.request_ids.is_empty() && self.rejected_request_ids.is_empty())
     }
 
+    /// Returns the position of the catalog after the batch.
+    pub fn get_position(&self) -> CatalogPosition {
+        CatalogPosition {
+            cluster: self.cluster,
+            version: self.version,
+            batch_id: self.id,
+        }
+    }
+
     /// Returns about how many timelines an application of the batch visits.
     pub fn estimate_work(&self) -> usize {
         let archived_count = usize::from(self.archival.is_some()) * MAX_TOMBSTONE_COUNT;

@@ -95,11 +95,9 @@ impl ChainLog {
 
     /// Returns the position of the last pending batch.
     pub(super) fn get_pending_position(&self) -> Option<CatalogPosition> {
-        self.pending.back().map(|(stored, _)| CatalogPosition {
-            cluster: stored.batch.cluster,
-            version: stored.batch.version,
-            batch_id: stored.batch.id,
-        })
+        self.pending
+            .back()
+            .map(|(stored, _)| stored.batch.get_position())
     }
 
     /// Returns the last version whose author may have acknowledged it.

@@ -272,6 +272,11 @@ impl CatalogChain {
         self.committer.retain_proposals(is_needed);
     }
 
+    /// Returns whether a proposal waits for the next commit.
+    pub fn has_queued_proposals(&self) -> bool {
+        self.committer.has_queued_proposals()
+    }
+
     /// Adds `archival` to the next commit, unless another archive precedes it.
     pub fn set_archival(&mut self, archival: Archival) {
         self.committer.archival = Some(archival);

@@ -173,6 +173,18 @@ impl RemoteStore {
         Ok(winner)
     }
 
+    /// Fails unless this is still the process's store, and has the batch that a commit is to follow.
+    pub(super) async fn check_predecessor(
+        &self,
+        position: CatalogPosition,
+    ) -> Result<(), StoreError> {
+        tokio::try_join!(
+            self.check_catalog_position(position),
+            self.confirm_identity()
+        )
+        .map(drop)
+    }
+
     pub(super) async fn read_commit_inputs(
         &self,
         catalog: &Catalog,
@@ -184,12 +196,8 @@ impl RemoteStore {
             .buffered(MAX_PARALLEL_READS as usize)
             .map_ok(|stored| Arc::unwrap_or_clone(stored.batch))
             .try_collect();
-        let (batches, archived_timelines, (), ()) = tokio::try_join!(
-            batches,
-            self.find_archived_timelines(catalog, timelines),
-            self.check_catalog_position(catalog.get_position()),
-            self.confirm_identity()
-        )?;
+        let (batches, archived_timelines) =
+            tokio::try_join!(batches, self.find_archived_timelines(catalog, timelines))?;
         Ok(CommitInputs {
             batches,
             archived_timelines,

@@ -2,11 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use itertools::Either::{self, Left, Right};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep_until;
+use walbroker_catalog::CatalogPosition;
 use walbroker_catalog::chain::{
     CatalogChain, ChainAction, ChainError, CommitOutcome, LinkId, LinkMessage, RequestNumber,
     StoredBatch,
@@ -21,9 +23,10 @@ use crate::blocking::{ENCODED_TIMELINE_BYTES, run_work};
 /// Bounds the delay between an input and the actions that it causes.
 const MAX_INPUTS_PER_STEP: usize = 4096;
 
-/// A larger request is slow for its size, and is not hedged.
+/// A larger batch is slow for its size, and is not hedged.
 const MAX_HEDGED_TIMELINES: usize = 4096;
-const MAX_HEDGED_LOOKUPS: usize = 16;
+/// The store can change between any check and the write after it. This bounds what an early check adds.
+const MAX_CHECK_AGE: Duration = Duration::from_millis(250);
 
 /// An operation on the driver.
 pub(super) struct Input {
@@ -46,6 +49,8 @@ impl Input {
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, StoreError>>;
 
+type PredecessorCheck = JoinHandle<Result<(), StoreError>>;
+
 pub(super) struct ChainDriver {
     pub(super) chain: CatalogChain,
     pub(super) links: HashMap<LinkId, mpsc::Sender<LinkMessage>>,
@@ -54,6 +59,8 @@ pub(super) struct ChainDriver {
     follower: Arc<CatalogFollower>,
     start_time: tokio::time::Instant,
     store_requests: JoinSet<Input>,
+    /// The check for the next commit, which runs while other nodes verify the last one.
+    early_check: Option<(CatalogPosition, Instant, PredecessorCheck)>,
     read_hedger: RequestHedger,
     write_hedger: RequestHedger,
     read_error: Option<StoreError>,
@@ -75,6 +82,7 @@ impl ChainDriver {
             follower,
             start_time: tokio::time::Instant::now(),
             store_requests: JoinSet::new(),
+            early_check: None,
             read_hedger: RequestHedger::default(),
             write_hedger: RequestHedger::default(),
             read_error: None,
@@ -184,7 +192,10 @@ impl ChainDriver {
                 versions,
                 timelines,
             } => {
-                let (follower, hedger) = (self.follower.clone(), self.read_hedger.clone());
+                let (follower, check) = (
+                    self.follower.clone(),
+                    self.take_check(catalog.get_position()),
+                );
                 let request = async move {
                     let copied = follower.find_copied_tombstones(&catalog, &timelines).await;
                     let timelines = if copied.is_some() {
@@ -192,10 +203,12 @@ impl ChainDriver {
                     } else {
                         timelines
                     };
-                    let is_small = timelines.len() <= MAX_HEDGED_LOOKUPS && versions.is_empty();
-                    let read =
-                        || store.read_commit_inputs(&catalog, versions.clone(), timelines.clone());
-                    let mut inputs = hedger.run_request(is_small, read).await?;
+                    let mut inputs = store
+                        .read_commit_inputs(&catalog, versions, timelines)
+                        .await?;
+                    let to_error =
+                        |_| StoreError::CatalogUnavailable("the process is stopping".to_owned());
+                    check.await.map_err(to_error)??;
                     inputs
                         .archived_timelines
                         .extend(copied.into_iter().flatten());
@@ -226,6 +239,13 @@ impl ChainDriver {
                     estimate_work,
                     |driver, result| {
                         let winner = driver.finish_commit_step(result);
+                        if let Some(winner) = &winner
+                            && driver.chain.has_queued_proposals()
+                        {
+                            let position = winner.batch.get_position();
+                            driver.early_check =
+                                Some((position, driver.now(), driver.start_check(position)));
+                        }
                         driver.chain.handle_creation(driver.now(), winner);
                     },
                 );
@@ -245,6 +265,27 @@ impl ChainDriver {
                     _ = reply.send(result.map_err(|error| self.explain_error(error)));
                 }
             }
+        }
+    }
+
+    fn start_check(&self, position: CatalogPosition) -> PredecessorCheck {
+        let (store, hedger) = (self.follower.store.clone(), self.read_hedger.clone());
+        let check = async move {
+            hedger
+                .run_request(true, || store.check_predecessor(position))
+                .await
+        };
+        tokio::spawn(check)
+    }
+
+    fn take_check(&mut self, head: CatalogPosition) -> PredecessorCheck {
+        match self.early_check.take() {
+            Some((position, start_time, check))
+                if position == head && self.now() - start_time <= MAX_CHECK_AGE =>
+            {
+                check
+            }
+            _ => self.start_check(head),
         }
     }
 

@@ -64,10 +64,7 @@ mod tests {
             result
         };
         let hedger = RequestHedger::default();
-        (
-            hedger.run_request(true, || send_request()).await,
-            count.get(),
-        )
+        (hedger.run_request(true, send_request).await, count.get())
     }
 
     #[tokio::test(start_paused = true)]
