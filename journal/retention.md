@@ -54,6 +54,16 @@ stopped the node's sweeps. A PUT of a node that had died was left to the hourly 
 | A queue in the catalog, which any node works off | Rejected. It doubles the commits of a deletion, and a cluster before `cluster upgrade` would need the old way too. |
 | **Each member's own queue, as before, as a state machine** | Chosen. 32 sweeps run independently. Members start 5 s apart, and two sweep again after the last possible PUT: 5 listings instead of 6. |
 
+The run that left 955 timelines was not available, so we ran deletion churn with a killed node and store latency. Each cell is one run of a
+development build on a machine at load 100, before and after this change.
+
+| Store faults | Before | After |
+|---|---|---|
+| Latency, and PUTs that land 40 s late | 7 deleted timelines had a segment after 120 s | None, 12 s after the read-back began |
+| Latency only | Read-back and sweeps took 26 s | 7 s |
+
+The first row depends on timing: a dead node's PUT that lands more than 10 s after the deletion stays until the 16th minute. The old code swept until 30 s.
+
 Expiries have their own queue file. Release 0.5.0 would read an entry of the old file as a deletion.
 
 The listing of the whole store stays for what all three members miss. It now reads pages, also finds expired segments, and becomes rarer as the fleet
@@ -66,3 +76,17 @@ grows. A recovery asks for one at once, because a backup brings garbage back.
 | 4 of 650 seeds | A node whose cached catalog was older than its disk ignored that catalog, and uploaded segments that had expired in it | Any catalog's `archive_start_lsn` counts |
 | An end-to-end test | A subscription below the start got the expired bytes from a replica's memory, and no error | A subscription checks its start against the client's catalog |
 | Reading | A replica that had moved away could upload an expired segment, and was no member to sweep it | A node also sweeps each timeline to which it has a pending upload |
+
+With these rules 8,400 seeds pass. We then removed one check at a time:
+
+| Removed | Detected by |
+|---|---|
+| The limit by holds | 94 of 200 seeds |
+| The catalog's check of the age | 43 of 200 seeds |
+| The limit by the consumer | 22 of 200 seeds |
+| Skipping the comparison of an expired segment | 17 of 200 seeds |
+| Starting checks of the store at `archive_start_lsn` | 2 end-to-end tests |
+| Resetting a shard's expiry in a recovery | 1 end-to-end test |
+| Counting expired segments as uploaded | **None** of 200 seeds |
+| The retry of a failed sweep, and the last sweep | **None** of 200 seeds |
+| The store guard's exemption of expired segments | **None** of the 8 tests in `store_history::retention` |

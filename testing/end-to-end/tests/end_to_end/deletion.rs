@@ -43,7 +43,7 @@ impl Fixture {
             ..FaultRule::new(upload_fault)
         });
         let cluster = TestCluster::start(|settings| {
-            // The broker counts only the timelines that are awake.
+            // Only its deletion may remove `timeline` from the broker.
             let flag = "--hibernation-delay=1h".to_owned();
             settings.log_node_arguments.push(flag);
             settings.store = Some(StoreSettings {
@@ -110,6 +110,8 @@ impl Fixture {
     async fn wait_for_removal(&self) {
         let broker = self.cluster.get_node(NodeName::Broker(1));
         wait_until("only the other timeline remains", async || {
+            // It hibernates until its first request, and the broker counts only what is awake.
+            let is_awake = self.sum_metric("hibernating_replicas").await < 3.0;
             self.sum_metric("replicas").await == 3.0
                 && self.sum_metric("unverified_replicas").await == 0.0
                 && self.sum_metric("retained_bytes").await == 0.0
@@ -117,7 +119,7 @@ impl Fixture {
                     .fetch_metric("walbroker_broker_timelines")
                     .await
                     .unwrap()
-                    == 1.0
+                    == f64::from(is_awake)
                 && self.store.list_objects(SEGMENTS_PREFIX).is_empty()
         })
         .await;
