@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use walbroker_catalog::{
-    Catalog, CatalogError, Change, ConsumerSpec, DatabaseSpec, MAX_POSTGRES_TIMELINE,
-    TimelineRequest, TimelineSpec,
+    CatalogError, Change, ConsumerSpec, DatabaseSpec, MAX_POSTGRES_TIMELINE, TimelineRequest,
+    TimelineSpec,
 };
 use walbroker_client::{Client, ClientError};
 use walbroker_core::{NodeId, TenantId, TimelineId};
@@ -17,7 +17,7 @@ use crate::promotion::{Successor, find_predecessor, read_seal_promise};
 use crate::replication::SlotState;
 use crate::requirements::{needs_standby_name, set_standby_name};
 use crate::server::Server;
-use crate::slots::SlotManager;
+use crate::slots::{DEFAULT_DATABASE, SlotManager};
 use crate::{PostgresError, PrimarySettings};
 
 /// How to create a primary's timeline.
@@ -110,6 +110,8 @@ pub(crate) async fn prepare_timeline(
     }
     if !settings.independent {
         require_no_timeline(client, &mut server, settings.tenant, name).await?;
+    } else if name.is_some() {
+        require_no_stream(primary).await?;
     }
     let needs_standby_name = needs_standby_name(&mut server.connection, primary).await?;
     let timeline = server.source.generate_timeline_id();
@@ -132,8 +134,20 @@ pub(crate) async fn prepare_timeline(
             cause: Box::new(cause),
         },
     };
-    let spec = match commit_timeline(client, request, name).await {
-        Ok(spec) => spec,
+    let naming = name.map(|name| {
+        let (name, server) = (name.to_owned(), None);
+        Change::PutDatabase(DatabaseSpec {
+            name,
+            timeline,
+            server,
+        })
+    });
+    let catalog_client = client.get_catalog_client();
+    let spec = match catalog_client
+        .create_timelines_with(&[request], Vec::from_iter(naming))
+        .await
+    {
+        Ok(specs) => specs[0],
         Err(StoreError::Catalog(CatalogError::DatabaseExists { timeline, .. })) => {
             return Err(PostgresError::AlreadyInitialized(timeline));
         }
@@ -166,31 +180,21 @@ pub(crate) async fn prepare_timeline(
     Ok(spec)
 }
 
-async fn commit_timeline(
-    client: &Client,
-    request: TimelineRequest,
-    name: Option<&str>,
-) -> Result<TimelineSpec, StoreError> {
-    let (catalog_client, timeline) = (client.get_catalog_client(), request.id);
-    let Some(name) = name else {
-        return Ok(catalog_client.create_timelines(&[request]).await?[0]);
+/// Fails if some process streams the server's WAL. The server's commits would wait for only one of two
+/// timelines, and the gateways keep ingesting the first. A role that may only replicate cannot ask.
+async fn require_no_stream(primary: &PrimarySettings) -> Result<(), PostgresError> {
+    let query = "SELECT right(slot_name, 32) FROM pg_replication_slots \
+                 WHERE active AND slot_name ~ '^walbroker_[0-9a-f]{32}$' LIMIT 1";
+    let row = async {
+        Connection::open_session(primary, DEFAULT_DATABASE)
+            .await?
+            .query_row(query)
+            .await
     };
-    let plan_changes = |catalog: &Catalog| {
-        let (name, server) = (name.to_owned(), None);
-        Ok(vec![
-            Change::CreateTimeline(catalog.place_timelines(&[request])?[0]),
-            Change::PutDatabase(DatabaseSpec {
-                name,
-                timeline,
-                server,
-            }),
-        ])
-    };
-    catalog_client.commit_changes(plan_changes).await?;
-    Ok(catalog_client
-        .look_up_timelines(&[timeline])
-        .await?
-        .require_timeline(timeline)?)
+    match row.await.map(|row| row.concat().parse()) {
+        Ok(Ok(timeline)) => Err(PostgresError::AlreadyInitialized(timeline)),
+        _ => Ok(()),
+    }
 }
 
 /// Fails if the server may be the primary of an existing timeline, whose base backups would miss the

@@ -177,6 +177,8 @@ impl Usage {
 
 impl Bench {
     async fn create_databases(&mut self, template: &LocalPostgres) -> anyhow::Result<()> {
+        // `init` refuses a second database on a server that is streamed.
+        self.cluster.stop_node(GATEWAYS[0]).await?;
         let allocate_port = |_| anyhow::Ok(self.cluster.allocate_address()?.port());
         let ports: Vec<_> = (0..self.arguments.servers)
             .map(allocate_port)
@@ -195,13 +197,16 @@ impl Bench {
                 ))
                 .await?;
             }
-            server
-                .run_query("CREATE TABLE items (id bigserial PRIMARY KEY)")
-                .await?;
             anyhow::Ok(server)
         };
         let creations = ports.into_iter().enumerate().map(create_server);
         self.servers = stream::iter(creations).buffered(10).try_collect().await?;
+        self.cluster.start_node(GATEWAYS[0]).await?;
+        for server in &self.servers {
+            server
+                .run_query("CREATE TABLE items (id bigserial PRIMARY KEY)")
+                .await?;
+        }
         self.wait_for_streams().await
     }
 

@@ -65,8 +65,18 @@ impl CatalogClient {
         &self,
         requests: &[TimelineRequest],
     ) -> Result<Vec<TimelineSpec>, StoreError> {
+        self.create_timelines_with(requests, Vec::new()).await
+    }
+
+    /// Like [`Self::create_timelines`], and applies `changes` after them in the same commit.
+    pub async fn create_timelines_with(
+        &self,
+        requests: &[TimelineRequest],
+        changes: Vec<Change>,
+    ) -> Result<Vec<TimelineSpec>, StoreError> {
         let proposal = Proposal {
             creations: requests.to_vec(),
+            changes,
             ..Proposal::default()
         };
         let batch = self.commit_proposal(&proposal).await?;

@@ -12,6 +12,7 @@ use walbroker_proto::Identity;
 use walbroker_proto::v1::databases_client::DatabasesClient;
 use walbroker_proto::v1::{AddDatabaseRequest, ListDatabasesRequest, RemoveDatabaseRequest};
 
+use super::fixture::get_log_node;
 use super::health::{expect_no_absence, wait_for_absence, wait_for_health};
 use super::host::*;
 use super::operations::{read_server_log, wait_for_rows};
@@ -94,6 +95,41 @@ async fn error_of_one_database_is_named_and_affects_no_other() {
     fs::write(&password_path, PASSWORD).unwrap();
     insert_rows(&shop, 1).await;
     wait_for_health(&host.cluster).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn idle_database_hibernates_and_still_commits_or_shows_its_lost_gateways() {
+    let mut host = Host::start_with(|settings| {
+        settings
+            .log_node_arguments
+            .push("--hibernation-delay=1s".into())
+    })
+    .await;
+    let primary = host.create_database("shop").await;
+    for is_ingested in [true, true, false] {
+        for id in [1, 2, 3] {
+            let node = host.cluster.get_node(get_log_node(id));
+            wait_until("the replica hibernates", async || {
+                host.wait_for_state("shop", "streaming").await;
+                node.fetch_metric("walbroker_log_node_hibernating_replicas")
+                    .await
+                    .unwrap()
+                    == 1.0
+            })
+            .await;
+        }
+        if is_ingested {
+            insert_rows(&primary, 1).await;
+        }
+    }
+    for id in [1, 2] {
+        host.cluster
+            .get_node_mut(NodeName::Gateway(NodeId(id)))
+            .pause_process()
+            .unwrap();
+    }
+    wait_for_absence(&host.cluster, "database shop, timeline").await;
 }
 
 #[tokio::test]

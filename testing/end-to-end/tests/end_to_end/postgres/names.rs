@@ -34,6 +34,11 @@ async fn init_is_repeatable_and_refuses_another_server_or_name() {
     for (server, flags, expected) in [
         (&blog, &["--name=shop"][..], "has diverged"),
         (&shop, &["--name=news"], "belongs to the database shop"),
+        (
+            &shop,
+            &["--name=news", "--independent"],
+            "belongs to the database shop",
+        ),
         (&shop, &["--name=shop", "--tenant=1"], "of tenant 0"),
         (&shop, &["--name=a/b"], "invalid database name"),
     ] {
