@@ -4,6 +4,7 @@
 //! module uses the message and SCRAM code beneath it.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
@@ -12,6 +13,7 @@ use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, Scr
 use postgres_protocol::message::backend::{ERROR_RESPONSE_TAG, ErrorResponseBody, Header, Message};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::Notify;
 use walbroker_core::Lsn;
 use walbroker_core::timeouts::INGESTION_STREAM_TIMEOUT;
 
@@ -45,6 +47,8 @@ pub(crate) struct MessageReader {
     pub(crate) stream_end_lsn: Option<Lsn>,
     /// The end of the server's WAL, as of the last message with WAL.
     pub(crate) server_lsn: Lsn,
+    /// Notified when the server asks for a status update.
+    pub(crate) status_request: Arc<Notify>,
     pub(crate) silence_timeout: Duration,
 }
 
@@ -174,6 +178,7 @@ impl Connection {
                 buffer: BytesMut::new(),
                 stream_end_lsn: None,
                 server_lsn: Lsn(0),
+                status_request: Arc::default(),
                 silence_timeout: SILENCE_TIMEOUT,
             },
             writer: MessageWriter {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use walbroker_client::{Client, TimelineWriter};
 use walbroker_core::protocol::{IngestionCondition, IngestionState};
@@ -27,8 +28,12 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// After an error that needs an operator, a gateway tries again this late.
 const FINAL_ERROR_DELAY: Duration = Duration::from_secs(2);
 
-/// The longest interval between status updates. It must be well below [`INGESTION_STREAM_TIMEOUT`].
+/// The interval of status updates while WAL awaits its commit.
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// An idle primary asks for a status update after half of [`INGESTION_STREAM_TIMEOUT`], so an idle
+/// database costs one wake-up in that time. This timeout is for a request that is not being read.
+const IDLE_STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// After this long without a commit, ingestion disconnects until its WAL is committed. A primary
 /// that shuts down waits for every connected standby to confirm all WAL.
@@ -179,9 +184,10 @@ impl Ingester {
         tracing::info!(%timeline, lsn = format_lsn(commit_lsn), "streaming WAL");
         self.last_error.clear();
         let primary_lsn = AtomicU64::new(commit_lsn.0 + first_data.len() as u64);
+        let status_request = connection.reader.status_request.clone();
         let Err(error) = tokio::select! {
             biased;
-            result = confirm_commits(&mut connection.writer, writer, &self.handle, &primary_lsn) => result,
+            result = confirm_commits(&mut connection.writer, writer, &self.handle, &primary_lsn, &status_request) => result,
             result = append_wal(&mut connection.reader, writer, &mut self.digests, first_data, &primary_lsn) => result,
             never = monitor_requirements(&self.primary) => Ok(never),
         };
@@ -355,24 +361,33 @@ async fn confirm_commits(
     writer: &TimelineWriter,
     handle: &IngestionHandle,
     primary_lsn: &AtomicU64,
+    status_request: &Notify,
 ) -> Result<Infallible, PostgresError> {
     let (mut confirmed_lsn, mut stall_time) = (None, None);
     loop {
         let commit_lsn = writer.get_commit_lsn();
-        // An idle primary sends nothing unless asked, which would look like a failure.
-        let is_idle = confirmed_lsn.replace(commit_lsn) == Some(commit_lsn);
-        primary.send_status(commit_lsn, is_idle).await?;
         let lag_bytes = primary_lsn.load(Relaxed).saturating_sub(commit_lsn.0);
+        let is_stalled = confirmed_lsn.replace(commit_lsn) == Some(commit_lsn) && lag_bytes > 0;
+        // These updates postpone the primary's own requests, and its silence would look like a failure.
+        primary.send_status(commit_lsn, is_stalled).await?;
         handle.set_condition(Some(IngestionCondition::Streaming(lag_bytes)));
-        if !is_idle || lag_bytes == 0 {
+        if !is_stalled {
             stall_time = None;
         } else if stall_time.get_or_insert_with(Instant::now).elapsed() >= STALL_TIMEOUT {
             return Err(PostgresError::Stalled(STALL_TIMEOUT));
         }
-        match tokio::time::timeout(STATUS_INTERVAL, writer.wait_for_commit(commit_lsn + 1)).await {
-            Ok(Err(error)) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,
-            Ok(Err(error)) => return Err(error.into()),
-            Ok(Ok(_)) | Err(_) => {}
+        let timeout = if lag_bytes > 0 {
+            STATUS_INTERVAL
+        } else {
+            IDLE_STATUS_TIMEOUT
+        };
+        tokio::select! {
+            biased;
+            result = writer.wait_for_commit(commit_lsn + 1) => match result {
+                Err(error) if error.is_transient() => tokio::time::sleep(RETRY_DELAY).await,
+                result => drop(result?),
+            },
+            _ = tokio::time::timeout(timeout, status_request.notified()) => {}
         }
     }
 }

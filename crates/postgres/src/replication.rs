@@ -168,6 +168,9 @@ impl MessageReader {
                 Message::CommandComplete(_) => return Err(PostgresError::PrimaryStopped),
                 _ => return Err(PostgresError::StreamEnded),
             };
+            if let [b'k', .., 1] = body.data() {
+                self.status_request.notify_one();
+            }
             if let Some((mut data, lsn)) = parse_wal_message(body.into_bytes(), expected_lsn)? {
                 self.server_lsn = lsn;
                 data.truncate((end_lsn - expected_lsn) as usize);
@@ -177,8 +180,7 @@ impl MessageReader {
     }
 }
 
-/// Returns the data and the server's end LSN, or `None` for a keepalive, which the periodic status
-/// update answers.
+/// Returns the data and the server's end LSN, or `None` for a keepalive.
 fn parse_wal_message(
     mut message: Bytes,
     expected_lsn: Lsn,

@@ -11,6 +11,7 @@ use walbroker_core::{NodeId, TenantId, TimelineId};
 use walbroker_remote_store::StoreError;
 
 use crate::connection::Connection;
+use crate::databases::require_database;
 use crate::initial_history::save_initial_history;
 use crate::names::SlotName;
 use crate::promotion::{Successor, find_predecessor, read_seal_promise};
@@ -148,10 +149,13 @@ pub(crate) async fn prepare_timeline(
         .await
     {
         Ok(specs) => specs[0],
-        Err(StoreError::Catalog(CatalogError::DatabaseExists { timeline, .. })) => {
-            return Err(PostgresError::AlreadyInitialized(timeline));
-        }
         Err(error @ (StoreError::Catalog(_) | StoreError::CatalogRefusal(_))) => {
+            // An overlapping command may have taken the name.
+            if let Some(name) = name
+                && let Ok(database) = require_database(client, name).await
+            {
+                return Err(PostgresError::AlreadyInitialized(database.timeline));
+            }
             return Err(ClientError::from(error).into());
         }
         Err(error) => return Err(build_pending_error(ClientError::from(error).into())),
