@@ -68,6 +68,8 @@ pub async fn run_log_node(
         metrics.record_start();
         Arc::new(metrics)
     };
+    let gauges = metrics.clone();
+    (context.readiness).set_backlog_check(move || gauges.find_backlog());
     // Segment buffers are unmapped when freed.
     walbroker_service::set_allocator_thresholds(4 << 20, 8 << 20);
     // Each concurrent read of a disk or a directory store has a thread.

@@ -15,6 +15,7 @@ type Gauge = prometheus_client::metrics::gauge::Gauge<f64, AtomicU64>;
 type GaugeDefinition = (&'static str, &'static str, fn(&NodeStatistics) -> f64);
 
 const UNVERIFIED_GAUGE: &str = "unverified_replicas";
+const LAGGING_GAUGE: &str = "lagging_replicas";
 const GAUGES: [GaugeDefinition; 12] = [
     ("replicas", "Replicas on the node", |statistics| {
         statistics.load.timeline_count.into()
@@ -40,7 +41,7 @@ const GAUGES: [GaugeDefinition; 12] = [
         |statistics| statistics.load.unverified_count.into(),
     ),
     (
-        "lagging_replicas",
+        LAGGING_GAUGE,
         "Verified replicas that are catching up",
         |statistics| statistics.lagging_count.into(),
     ),
@@ -150,6 +151,15 @@ impl Metrics {
                 gauge.set(1.0);
             }
         }
+    }
+
+    /// Names the replicas that count toward no quorum yet.
+    pub(crate) fn find_backlog(&self) -> Option<String> {
+        let mut gauges = self.gauges.iter().zip(GAUGES);
+        gauges.find_map(|(gauge, (name, ..))| {
+            let is_backlog = [UNVERIFIED_GAUGE, LAGGING_GAUGE].contains(&name) && gauge.get() > 0.0;
+            is_backlog.then(|| format!("{name} is {}", gauge.get()))
+        })
     }
 
     pub(crate) fn record_statistics(&self, statistics: &NodeStatistics, usage: &Usage) {

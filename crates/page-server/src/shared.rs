@@ -69,6 +69,10 @@ impl Shared {
         background: Handle,
     ) -> Self {
         let metrics = Metrics::new(&mut context.metrics.lock());
+        let gauge = metrics.single_source_timelines.clone();
+        context.readiness.set_backlog_check(move || {
+            (gauge.get() > 0).then(|| format!("single_source_timelines is {}", gauge.get()))
+        });
         let page_cache = PageCache::new(memory.cache_bytes);
         page_cache.limit_indexes(catalog.get_store());
         Self {

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
 use axum::Router;
@@ -15,35 +14,9 @@ use tower::ServiceExt;
 use walbroker_proto::Transport;
 
 use crate::http_server::serve_http;
-use crate::{EventLog, NodeSettings, endpoints, initialize_logging, listen_for_shutdown};
-
-/// The answer of `/readyz`. It starts as not ready.
-#[derive(Clone, Debug, Default)]
-pub struct Readiness {
-    is_ready: Arc<AtomicBool>,
-    wait_reason: Arc<Mutex<Option<&'static str>>>,
-}
-
-impl Readiness {
-    /// Declares whether the node serves requests.
-    pub fn set_ready(&self, is_ready: bool) {
-        self.is_ready.store(is_ready, Ordering::Release);
-    }
-
-    /// Returns the last value given to [`Self::set_ready`].
-    pub fn is_ready(&self) -> bool {
-        self.is_ready.load(Ordering::Acquire)
-    }
-
-    /// Sets the text that `/readyz` adds while the node is not ready.
-    pub fn set_wait_reason(&self, wait_reason: Option<&'static str>) {
-        *self.wait_reason.lock() = wait_reason;
-    }
-
-    pub(crate) fn get_wait_reason(&self) -> Option<&'static str> {
-        *self.wait_reason.lock()
-    }
-}
+use crate::{
+    EventLog, NodeSettings, Readiness, endpoints, initialize_logging, listen_for_shutdown,
+};
 
 /// The process-wide resources that a node receives at start.
 #[derive(Clone)]

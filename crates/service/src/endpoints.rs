@@ -24,6 +24,7 @@ pub(crate) fn create_router(context: ServiceContext) -> Router {
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(get_liveness))
         .route("/readyz", get(get_readiness))
+        .route("/rolloutz", get(get_rollout_readiness))
         .with_state(context)
 }
 
@@ -56,6 +57,17 @@ async fn get_readiness(State(context): State<ServiceContext>) -> Response {
     }
 }
 
+async fn get_rollout_readiness(State(context): State<ServiceContext>) -> Response {
+    let response = get_readiness(State(context.clone())).await;
+    match context.readiness.find_backlog() {
+        Some(backlog) if response.status() == StatusCode::OK => {
+            let body = format!("recovering: {backlog}\n");
+            (StatusCode::SERVICE_UNAVAILABLE, body).into_response()
+        }
+        _ => response,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tower::ServiceExt;
@@ -68,7 +80,7 @@ mod tests {
         context.readiness.set_ready(true);
         let assert_status = async |seconds, expected: u16| {
             tokio::time::advance(Duration::from_secs(seconds)).await;
-            for path in ["/healthz", "/readyz"] {
+            for path in ["/healthz", "/readyz", "/rolloutz"] {
                 let request = axum::http::Request::get(path).body(String::new());
                 let response = create_router(context.clone()).oneshot(request.unwrap());
                 assert_eq!(response.await.unwrap().status(), expected, "{path}");

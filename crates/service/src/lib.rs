@@ -20,6 +20,7 @@ mod memory;
 mod metrics;
 mod node_server;
 mod profile;
+mod readiness;
 mod registration;
 mod revocations;
 mod settings;
@@ -28,7 +29,7 @@ mod store_guard;
 
 pub use catalog::add_catalog_services;
 pub use catalog_opener::CatalogOpener;
-pub use context::{Readiness, ServiceContext};
+pub use context::ServiceContext;
 pub use event_log::{EventLog, EventRecord, get_monotonic_nanos};
 pub use health::{HealthMonitor, Inspection, ProcessHealth, find_answering_nodes};
 pub use limits::{check_file_limit, check_memory_limit, find_memory_limit};
@@ -44,6 +45,7 @@ pub use node_server::NodeServer;
 pub use profile::{
     DEFAULT_CLUSTER_DIRECTORY, ORIGIN_FILE_NAME, PROFILE_FILE_NAME, Profile, ProfileOrigin,
 };
+pub use readiness::Readiness;
 pub use revocations::exchange_revocations;
 pub use settings::{FleetSettings, NodeSettings, parse_address};
 pub use shutdown::listen_for_shutdown;

@@ -22,7 +22,7 @@ pub struct NodeSettings {
     /// Address of the gRPC listener
     #[arg(long, value_name = "IP:PORT")]
     pub listen: SocketAddr,
-    /// Address of the HTTP listener for /metrics, /healthz and /readyz
+    /// Address of the HTTP listener for /metrics, /healthz, /readyz and /rolloutz
     #[arg(long, value_name = "IP:PORT")]
     pub metrics_listen: Option<SocketAddr>,
     #[command(flatten)]

@@ -131,3 +131,39 @@ async fn client_commands_read_the_store_and_broker_from_the_environment() {
     command.env("WALBROKER_STORE_ENDPOINT", "unused");
     expect_failure(command, "store_endpoint applies only to an s3:// store").await;
 }
+
+#[tokio::test]
+async fn rebooted_log_node_passes_the_rollout_probe_only_once_it_is_verified() {
+    let mut cluster = TestCluster::start(|settings| settings.page_server_count = 0).await;
+    (cluster.run_command(&["timeline", "create", "--no-consumer", "--count=100"])).await;
+    let (address, peer) = (
+        cluster.get_node(LOG_NODE).metrics_address,
+        NodeName::LogNode(walbroker_core::NodeId(2)),
+    );
+    let has_metric = async |line| {
+        fetch_text(address, "/metrics")
+            .await
+            .unwrap()
+            .contains(line)
+    };
+    wait_until("the node has its replicas", async || {
+        has_metric("walbroker_log_node_replicas 100").await
+    })
+    .await;
+    cluster.stop_node(LOG_NODE).await.unwrap();
+    std::fs::remove_dir_all(&cluster.get_node(LOG_NODE).runtime_directory).unwrap();
+    cluster.get_node_mut(peer).kill_process().unwrap();
+    cluster.start_node(LOG_NODE).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    let error = fetch_text(address, "/rolloutz").await.unwrap_err();
+    assert!(
+        format!("{error:#}").contains("unverified_replicas is 100"),
+        "{error:#}"
+    );
+    cluster.start_node(peer).await.unwrap();
+    wait_until("the probe passes", async || {
+        fetch_text(address, "/rolloutz").await.is_ok()
+    })
+    .await;
+    assert!(has_metric("walbroker_log_node_unverified_replicas 0").await);
+}
