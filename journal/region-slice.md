@@ -1,0 +1,47 @@
+# The slice of the region
+
+## Problem
+
+`scenarios/region-slice.toml` has the region's load per log node: 667,000 replicas, 33,000 of them active. On 0.5.0, a zone's loss stalled delivery for
+1.3 s at p99, commits waited 14 s, and 740,000 appends failed. With 10,000 idle timelines it was 22 ms, so idle timelines were the limit.
+
+## What scenarios lacked
+
+| Need | Choice |
+|---|---|
+| Timelines that sleep with data | `initial_records`, `start_delay` and `session`. The old `idle` class had an empty log until its one record. |
+| The latency of a creation | `creation`: one request per timeline, open-loop. Churn creates in batches half a second early, which hides that latency. |
+| Bytes between zones | The kernel's TCP counters, read twice with `ss`. Counters in the nodes would miss TLS and gRPC, and a proxy would cost the processor time that is measured. Page reads are left out, because they follow the probes. |
+| Store requests | The recording store now also keeps the polls for absent objects, which are billed too. |
+
+The first version of the traffic figure was `null`: the checker consumes the timelines before it builds the report.
+
+## First measurement
+
+An idle machine with 32 cores and one disk, three runs of each commit in turn. The load lasted 40 s, and the zone was paused from 25 s for 8 s.
+`072f9699` has no hibernation in production. `723afedb` has it, with the new log checkpoints, the compact catalog, local sources and packed frames.
+The run measures them only together.
+
+| | 10,000 idle, `072f9699` | 10,000 idle, `723afedb` | 634,000 idle, `723afedb` |
+|---|---|---|---|
+| Stall p99, ms | 32.8, 32.6, 24.8 | 21.6, 21.4, 28.2 | 28.9, 21.8, 23.9 |
+| Stall maximum, ms | 61, 62, 29 | 36, 22, 39 | 45, 30, 33 |
+| Commit p99 in the fault, ms | 42, 48, 39 | 52, 26, 23 | 32, 27, 26 |
+| Commit p50, ms | 3.8, 4.0, 3.8 | 2.6, 2.6, 3.2 | 13.3, 11.1, 12.7 |
+| Commit p99, ms | 15.2, 15.6, 18.7 | 7.0, 7.3, 12.6 | 33, 26, 29 |
+| Wake-up p99, ms | 39, 36, 40 | 15, 15, 30 | 76, 60, 67 |
+| Wake-up p99 in the fault, ms | | 105, 73, 61 | 72, 64, 60 |
+| Source changes | 34,000 to 35,000 | 21,000 to 23,000 | 22,000 to 25,000 |
+| Catch-up, s | 6.7, 4.8, 4.9 | 3.9, 4.6, 4.3 | 5.6, 5.0, 5.8 |
+| Disk bytes per byte: written; read | 2.11 | 1.78; 0.97 | 1.92; 1.02 |
+| Bytes between zones per byte | | | 2.38 to 2.41 |
+| Cores of log nodes | 3.7 to 3.9 | 3.0 to 3.1 | 3.4 to 3.5 |
+| Cores of page servers | 4.7 to 4.9 | 3.9 to 4.1 | 1.6 to 1.7 |
+
+No append failed, and only expectations were violated.
+
+- `probed_timelines` is a count over all timelines. With 10,000 idle ones it probes half of the active ones instead of 3%, which explains the page
+  servers' cores. The next comparison must scale it.
+- The median commit of 12 ms was a surprise. The likely cause is that the nodes were still storing the 667,000 new replicas, at 20,000 a second and in
+  steps of 10 ms. `2b7981da` changed that, and has not been measured on an idle machine.
+- Peak memory of a log node was 1.5 GiB, against a bound of 768 MiB. It includes the final read-back, which wakes every replica.
