@@ -156,7 +156,10 @@ test("keeps the ranking's order under a selection across rows", async () => {
 
 test("marks the totals as partial while a timeline lacks reports", async () => {
   // The first timeline has only its page server's report, and the second none.
-  for (const change of [{ incomplete_count: 1 }, { incomplete_count: 0, timeline_count: 2, has_all_log_nodes: false }]) {
+  for (const change of [
+    { incomplete_count: 1 },
+    { incomplete_count: 0, timeline_count: 2, has_all_log_nodes: false },
+  ]) {
     await page.route("**/api/rankings*", async (route) => {
       const rankings = await (await route.fetch()).json();
       rankings.retained.total_bytes = 0;
