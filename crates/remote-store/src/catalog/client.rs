@@ -1,6 +1,6 @@
 //! A process's view of the catalog, from the store or from the nodes.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -11,6 +11,7 @@ use walbroker_catalog::{
 };
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
+use super::merging::RequestGroup;
 use super::remote::{CatalogNodes, CatalogQuery};
 use crate::StoreError;
 
@@ -23,6 +24,8 @@ const CONFLICT_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct CatalogClient {
     pub(super) source: Source,
     pub(super) receiver: watch::Receiver<Arc<Catalog>>,
+    pub(super) creations: Arc<Mutex<RequestGroup>>,
+    pub(super) deletions: Arc<Mutex<RequestGroup>>,
 }
 
 #[derive(Clone)]
@@ -47,8 +50,16 @@ impl CatalogClient {
         nodes: Arc<dyn CatalogNodes>,
         receiver: watch::Receiver<Arc<Catalog>>,
     ) -> Self {
-        let source = Source::Nodes(nodes);
-        Self { source, receiver }
+        Self::from_source(Source::Nodes(nodes), receiver)
+    }
+
+    pub(super) fn from_source(source: Source, receiver: watch::Receiver<Arc<Catalog>>) -> Self {
+        Self {
+            source,
+            receiver,
+            creations: Arc::default(),
+            deletions: Arc::default(),
+        }
     }
 
     /// Returns the latest version that this process has read.

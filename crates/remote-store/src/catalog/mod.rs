@@ -2,6 +2,7 @@
 
 mod client;
 mod format;
+mod merging;
 mod operations;
 mod remote;
 

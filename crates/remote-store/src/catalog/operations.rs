@@ -79,14 +79,18 @@ impl CatalogClient {
             changes,
             ..Proposal::default()
         };
-        let batch = self.commit_proposal(&proposal).await?;
+        let batch = self.commit_in_group(&self.creations, &proposal).await?;
         Ok(proposal.find_created_timelines(&batch.unwrap_or_default()))
     }
 
     /// Deletes all of `timelines` or none. The nodes then free their disk space and objects.
     pub async fn delete_timelines(&self, timelines: &[TimelineId]) -> Result<(), StoreError> {
         let changes = timelines.iter().copied().map(Change::DeleteTimeline);
-        self.commit_unconditionally(changes.collect())
+        let proposal = Proposal {
+            changes: changes.collect(),
+            ..Proposal::default()
+        };
+        self.commit_in_group(&self.deletions, &proposal)
             .await
             .map(drop)
     }

@@ -43,10 +43,7 @@ impl CatalogClient {
     }
 
     fn from_follower(opened: (Arc<CatalogFollower>, watch::Receiver<Arc<Catalog>>)) -> Self {
-        Self {
-            source: Source::Store(opened.0),
-            receiver: opened.1,
-        }
+        Self::from_source(Source::Store(opened.0), opened.1)
     }
 
     /// Returns what a node's catalog service needs, unless the client has only the nodes.
