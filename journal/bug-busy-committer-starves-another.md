@@ -1,6 +1,6 @@
 # A busy committer wins every race for the next catalog version
 
-**Found by.** A developer, in the traces of [slow registrations](bug-record-reboot-slow-during-catalog-changes.md). It is still open.
+**Found by.** A developer, in the traces of [slow registrations](bug-record-reboot-slow-during-catalog-changes.md). It is [fixed](compact-catalog.md#commits) since 0.6.0, and the rest of this page is the state before that.
 
 **Symptom.** With 120 ms per store request and continuous changes, refused creations took up to 12 s on an overloaded machine.
 
