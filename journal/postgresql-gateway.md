@@ -65,6 +65,27 @@ replication session has four commands.
 A committed log often ends inside a record, which a failover abandons. A standby that has received the first part waits for the rest at an LSN that the new timeline
 may not reach for a long time. So the gateway finds record ends from the page headers, and holds back the rest. Above 256 KiB it reads those bytes again.
 
+A standby ignores `connect_timeout`, because its WAL receiver polls the connection itself. `tcp_user_timeout` covers a lost machine, but the kernel of a frozen
+gateway acknowledges the login, and PostgreSQL then waits without a limit. That is a known issue.
+
+## Measurements
+
+The machine's load average was 45 to 110 on 32 vCPUs, so these are rough. All are release builds with PostgreSQL 15 and TLS, from `--bench postgres_gateway`.
+
+| Measure | Before | Target | Result |
+|---|---|---|---|
+| Memory per idle database, at 100 | 2.9 MiB | 256 KiB | 65 KiB, and 18 KiB on the waiting gateway |
+| Its processor time | 0.12% of a core | 0.01% | 0.044%, and 0.015% on the waiting gateway: missed |
+| Its connections | 8 | 1 | 1, and a share of 42 fixed ones |
+| Slowest first commit of 100 databases after a gateway is killed; frozen | Up to 60 s | 2 s; 5 s | 0.37 to 0.88 s; 4.1 to 4.5 s |
+| A standby's lag, with and without each log node | 777 ms at p50 | 10 ms at p99 | 4.6 to 6.0 ms at p50, and 9.0 to 14.8 ms at p99: missed |
+| An idle standby | 11% of a core | 0.05% | 0.18%, all in PostgreSQL's own processes: missed |
+
+Memory and processor time include the gateway's fixed costs. Since that run, ingestion answers the primary's keepalives instead of polling it. The effect is not
+measured, and neither is pgbench through a gateway.
+
+100 servers of versions 15 and 18, under faults and six failovers, kept all 12,036 acknowledged rows.
+
 ## Patroni
 
 `pre_promote` runs the whole `postgres failover`, so every check applies, and Patroni's own promotion then finds a primary. The test stops the standby's WAL sender,

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use walbroker_catalog::{CatalogError, Hold};
-use walbroker_client::{Client, ClientError};
+use walbroker_catalog::Hold;
+use walbroker_client::Client;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::PostgresError;
@@ -47,7 +47,10 @@ pub async fn release_backup(
     let find_hold = |id| Some((id, catalog.require_hold(id, &name).ok()?));
     let holds = Vec::from_iter(lineage.iter_specs().filter_map(|spec| find_hold(spec.id)));
     if holds.is_empty() {
-        return Err(ClientError::from(CatalogError::UnknownHold { timeline, name }).into());
+        return Err(PostgresError::UnknownBackup {
+            timeline,
+            label: label.to_owned(),
+        });
     }
     for (timeline, hold) in holds {
         client.release_hold(timeline, &hold).await?;

@@ -198,6 +198,8 @@ pub enum PostgresError {
     },
     #[error("{} has no valid line START WAL LOCATION", .0.display())]
     InvalidBackupLabel(PathBuf),
+    #[error("timeline {timeline} and its ancestors have no recorded backup {label:?}")]
+    UnknownBackup { timeline: TimelineId, label: String },
     #[error("invalid WAL file name {0:?}")]
     InvalidFileName(String),
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]

@@ -1,5 +1,6 @@
 //! Opens the byte stream to a primary: a Unix socket, TCP or TLS.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -70,11 +71,19 @@ impl PrimarySettings {
     }
 
     pub(crate) async fn open_socket(&self) -> Result<Box<dyn Socket>, PostgresError> {
+        let add_address = |error: io::Error| {
+            let message = format!("host {}, port {}: {error}", self.pg_host, self.pg_port);
+            io::Error::new(error.kind(), message)
+        };
         if self.pg_host.starts_with('/') {
             let path = Path::new(&self.pg_host).join(format!(".s.PGSQL.{}", self.pg_port));
-            return Ok(Box::new(UnixStream::connect(path).await?));
+            return Ok(Box::new(
+                UnixStream::connect(path).await.map_err(add_address)?,
+            ));
         }
-        let stream = TcpStream::connect((self.pg_host.as_str(), self.pg_port)).await?;
+        let stream = TcpStream::connect((self.pg_host.as_str(), self.pg_port))
+            .await
+            .map_err(add_address)?;
         stream.set_nodelay(true)?;
         match &self.pg_root_certificate {
             Some(path) => start_tls(stream, &self.pg_host, &read_text(path)?).await,

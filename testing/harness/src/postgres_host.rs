@@ -105,7 +105,7 @@ impl PostgresHost {
             Vec::from_iter(self.replication_addresses.iter().map(format_value)).join(",")
         };
         let mut conninfo = format!(
-            "user={name}@walbroker host={} hostaddr={} port={} connect_timeout=2",
+            "user={name}@walbroker host={} hostaddr={} port={} connect_timeout=2 tcp_user_timeout=2000",
             join_values(|_| GATEWAY_DNS_NAME.to_owned()),
             join_values(|address| address.ip().to_string()),
             join_values(|address| address.port().to_string()),

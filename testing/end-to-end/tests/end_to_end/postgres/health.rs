@@ -104,5 +104,9 @@ async fn clean_shutdown_is_no_finding_but_a_crash_is() {
         fixture.insert_rows(1).await;
     }
     fixture.primary.stop_server(Signal::QUIT).await.unwrap();
-    wait_for_absence(&fixture.cluster, "the connection to PostgreSQL failed").await;
+    let message = format!(
+        "the connection to PostgreSQL failed: host 127.0.0.1, port {}",
+        fixture.primary.port
+    );
+    wait_for_absence(&fixture.cluster, &message).await;
 }

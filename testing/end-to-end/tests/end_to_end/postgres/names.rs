@@ -191,7 +191,11 @@ async fn recorded_backup_keeps_its_wal_until_it_is_released() {
 
     let arguments = ["postgres", "release-backup", "shop", "monday"];
     host.cluster.run_command(&arguments).await;
-    expect_failure(host.cluster.build_command(&arguments), "has no hold").await;
+    expect_failure(
+        host.cluster.build_command(&arguments),
+        "have no recorded backup",
+    )
+    .await;
     wait_until("the backup's WAL expires", async || {
         expire_log().await > held_lsn
     })

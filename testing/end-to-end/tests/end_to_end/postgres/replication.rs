@@ -1,6 +1,7 @@
 //! Unmodified standbys and `pg_receivewal` stream from a gateway.
 
 use std::fs;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -95,6 +96,39 @@ async fn standby_and_receivewal_follow_two_failovers_and_lost_nodes() {
             .count(),
         2
     );
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_standby_waits_for_a_frozen_first_gateway() {
+    let mut host = Host::start().await;
+    let primary = host.create_database("shop").await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    insert_rows(&primary, 1).await;
+    wait_for_rows(&mut standby, 1).await;
+    let first_gateway = NodeName::Gateway(NodeId(1));
+    host.cluster
+        .get_node_mut(first_gateway)
+        .pause_process()
+        .unwrap();
+    // The same reconnection follows a `wal_receiver_timeout`.
+    let sql = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_wal_receiver";
+    standby.run_query(sql).await.unwrap();
+    insert_rows(&primary, 1).await;
+    // Three times the `connect_timeout` and `tcp_user_timeout` of its connection string.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let row_count = standby.run_query("SELECT count(*) FROM transfers").await;
+    let shows = row_count.unwrap() == "1";
+    assert!(
+        shows,
+        "known issue no longer shows: a standby leaves a frozen gateway; remove it from docs/known-issues.md and invert this test"
+    );
+    host.cluster
+        .get_node_mut(first_gateway)
+        .kill_process()
+        .unwrap();
+    wait_for_rows(&mut standby, 2).await;
 }
 
 /// Ends the timeline of "shop" at `find_end_lsn` of the start and end of the WAL that `expression` writes,
