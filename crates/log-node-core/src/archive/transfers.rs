@@ -31,10 +31,6 @@ impl<Key: Hash + Eq, Waiting, Active> TransferQueue<Key, Waiting, Active> {
         self.active.len() < self.max_count && self.active_bytes <= self.max_bytes
     }
 
-    pub(crate) fn get_active_count(&self) -> usize {
-        self.active.len()
-    }
-
     pub(super) fn is_active(&self, key: &Key) -> bool {
         self.active.contains_key(key)
     }

@@ -42,8 +42,25 @@ impl Replica {
         replica
     }
 
-    /// Builds a replica whose disk holds the log bytes of `stored_range`.
+    /// Builds a replica whose disk holds the log bytes of `stored_range`, and counts and registers it.
     pub(super) fn restore(
+        context: &mut Context,
+        index: ReplicaIndex,
+        metadata: ReplicaMetadata,
+        stored_range: Option<Range<Lsn>>,
+    ) -> Self {
+        let replica = Self::from_metadata(context, index, metadata, stored_range);
+        context.replica_count += 1;
+        context
+            .exclusion
+            .count_shared_timeline(&replica.spec.membership, 1);
+        context.connect_members(&replica.spec.membership);
+        replica.register_timeline(context);
+        replica
+    }
+
+    /// The result holds nothing of the node, so it may be dropped.
+    pub(super) fn from_metadata(
         context: &mut Context,
         index: ReplicaIndex,
         metadata: ReplicaMetadata,
@@ -76,10 +93,7 @@ impl Replica {
         } else {
             metadata.witnessed_lsn
         };
-        context.replica_count += 1;
-        context.exclusion.count_shared_timeline(&spec.membership, 1);
-
-        let replica = Self {
+        Self {
             spec,
             consumer_node: None,
             reconciliation: metadata
@@ -116,10 +130,7 @@ impl Replica {
             catch_up: None,
             streams: Streams::new(context.now, metadata.stream_claim),
             uploader: Uploader::new(context, metadata.uploaded_lsn, metadata.lease),
-        };
-        context.connect_members(&spec.membership);
-        replica.register_timeline(context);
-        replica
+        }
     }
 
     fn register_timeline(&self, context: &mut Context) {

@@ -2,7 +2,7 @@
 
 use walbroker_catalog::{Change, ConsumerSpec};
 use walbroker_core::coverage::take_branch_counts;
-use walbroker_core::protocol::{Alarm, RequestBody, SessionRole, Subscribe};
+use walbroker_core::protocol::{Alarm, ReplyBody, RequestBody, SessionRole, Subscribe};
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term, TimelineId};
 
 use super::fixture::*;
@@ -125,11 +125,20 @@ fn claim_of_an_external_consumer_reaches_the_other_replicas() {
 }
 
 #[test]
-fn request_for_the_state_does_not_restart_the_delay() {
+fn request_for_the_state_wakes_no_replica_and_equals_that_of_a_woken_one() {
     let mut cluster = Cluster::start();
+    cluster.open_writer();
+    cluster.run_millis(IDLE_MILLIS);
+    count_wake_ups();
     let session = cluster.open_client(NODES[0]);
     cluster.send_request(session, RequestBody::GetState);
-    assert_eq!(cluster.take_replies(session).len(), 1);
+    assert_eq!(count_wake_ups(), 0);
+    cluster.nodes[0].wake_replica(TIMELINE);
+    cluster.send_request(session, RequestBody::GetState);
+    let replies = cluster.take_replies(session);
+    assert!(
+        matches!(&replies[..], [ReplyBody::State(idle), ReplyBody::State(woken)] if idle == woken)
+    );
     cluster.run_millis(2000);
     assert_eq!(list_awake_counts(&cluster), [0; 3]);
 }

@@ -27,9 +27,11 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
 /// Applies while the group is unverified or its state transfer is due.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer discards the requests of a superseded session without an answer.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// Covers the 16 parts of eight ranges, so a few hundred differences take some tens of round trips.
-const MAX_REQUEST_COUNT: usize = 128;
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A restart loses the ranges that are done, so a slow peer must not cause one.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A thousand differences among 667,000 replicas take about 20,000 requests, and so 40 round trips.
+const MAX_REQUEST_COUNT: usize = 512;
 /// A wiped disk differs in every replica. This rate takes about a fifth of the event loop.
 const MAX_WAKE_UPS_PER_SECOND: f64 = 20_000.0;
 /// Limits the time for which they delay a commit.
@@ -42,6 +44,7 @@ struct ActiveComparison {
     request_count: usize,
     /// The part of `request_count` whose answers wait for the node's budget.
     waiting_count: usize,
+    timeout: Duration,
 }
 
 #[derive(Debug)]
@@ -93,7 +96,7 @@ impl Group {
             let peer = comparison.peer;
             let is_due = comparison.last_time.is_none_or(|time| {
                 if let Some(active) = &comparison.active {
-                    active.waiting_count == 0 && context.now - time >= ANSWER_TIMEOUT
+                    active.waiting_count == 0 && context.now - time >= active.timeout
                 } else if !status.is_verified
                     || due_state_transfer.is_some_and(|due| due.partner == peer)
                 {
@@ -110,6 +113,7 @@ impl Group {
                     pending_ranges: vec![KeyRange::default()],
                     request_count: 0,
                     waiting_count: 0,
+                    timeout: FIRST_ANSWER_TIMEOUT,
                 });
                 self.status.start_comparison(peer, status.exclusion);
                 self.send_requests(context, records, index);
@@ -182,6 +186,7 @@ impl Group {
         {
             active.request_count = active.request_count.saturating_sub(1);
             active.pending_ranges.extend(parts);
+            active.timeout = ANSWER_TIMEOUT;
             *last_time = Some(context.now);
             self.status.record_status(peer, status);
             self.send_requests(context, records, index);
@@ -287,7 +292,7 @@ impl LogNode {
     /// delay is as safe as one of the network.
     pub(crate) fn apply_waiting_answers(&mut self) {
         while !self.hibernating.waiting_answers.is_empty()
-            && self.context.fetches.is_half_idle()
+            && self.context.fetches.has_short_queue()
             && self.hibernating.wake_up_budget.refill_tokens(
                 self.context.now,
                 MAX_WAKE_UPS_PER_SECOND,

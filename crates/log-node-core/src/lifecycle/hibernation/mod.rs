@@ -16,7 +16,7 @@ mod table;
 use walbroker_core::TimelineId;
 use walbroker_core::coverage::mark_branch;
 use walbroker_core::progress::Progress;
-use walbroker_core::protocol::{RequestBody, SessionRole};
+use walbroker_core::protocol::{ReplyBody, RequestBody, SessionRole};
 use walbroker_core::storage::WriteOperation;
 
 pub(crate) use self::notices::ShardWatches;
@@ -26,7 +26,7 @@ use super::catalog::MAX_CHANGES_PER_TICK;
 use super::metadata::encode_metadata;
 use crate::authorization::is_visible;
 use crate::replica::Replica;
-use crate::replica_table::Slice;
+use crate::replica_table::{ReplicaIndex, Slice};
 use crate::{LogNode, SessionId};
 
 impl LogNode {
@@ -63,7 +63,7 @@ impl LogNode {
         let Some(record) = self.hibernating.get_record(timeline) else {
             return true;
         };
-        if !is_visible(&record.decode_metadata().spec, role) {
+        if !is_visible(&record.unpack_spec(), role) {
             return true;
         }
         if let RequestBody::Unsubscribe(epoch) = *body {
@@ -73,7 +73,47 @@ impl LogNode {
                 });
             return false;
         }
+        if matches!(body, RequestBody::GetState) && self.send_idle_state(session, role, timeline) {
+            return false;
+        }
         self.wake_replica(timeline);
+        true
+    }
+
+    /// Answers for a verified record, and returns whether it did. A scan of all timelines would
+    /// otherwise wake each, and make every comparison differ.
+    fn send_idle_state(
+        &mut self,
+        session: SessionId,
+        role: SessionRole,
+        timeline: TimelineId,
+    ) -> bool {
+        let context = &mut self.context;
+        let Some(idle) = self.hibernating.find_replica(context, timeline) else {
+            return false;
+        };
+        let is_permitted = match role {
+            SessionRole::Peer { .. } => true,
+            SessionRole::Client { .. } => context
+                .require_admission(&idle.metadata.spec.membership)
+                .is_ok(),
+            SessionRole::Consumer { .. } => false,
+        };
+        if !is_permitted
+            || idle.metadata.unverified_cause.is_some()
+            || context.parked_streams.contains_key(&timeline)
+        {
+            return false;
+        }
+        mark_branch("idle_state_sent", true);
+        let mut replica = Replica::from_metadata(
+            context,
+            ReplicaIndex::NONE,
+            idle.metadata,
+            Some(idle.stored_range),
+        );
+        replica.last_writer_time = idle.last_writer_time;
+        replica.send_state(context, session, ReplyBody::State);
         true
     }
 

@@ -52,9 +52,10 @@ impl FetchQueue {
         }
     }
 
-    /// Returns whether bulk work may add urgent fetches, and still leaves room for those of clients.
-    pub(crate) fn is_half_idle(&self) -> bool {
-        self.urgent.waiting.len() + self.urgent.get_active_count() < MAX_URGENT_COUNT / 2
+    /// Returns whether bulk work may add urgent fetches. Those of clients do not count, or they could
+    /// keep a group unverified, which causes more of them.
+    pub(crate) fn has_short_queue(&self) -> bool {
+        self.urgent.waiting.len() < MAX_URGENT_COUNT / 4
     }
 
     pub(crate) fn pop_urgent(&mut self) -> Option<TimelineId> {
