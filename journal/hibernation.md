@@ -6,8 +6,7 @@ With 667,000 replicas per node, of which 5% are active, a zone's loss stalled de
 traffic and few idle timelines. Every idle replica took part in each takeover and reconciliation (two fetches and two metadata writes),
 held four streams that had to move, and had five broker registrations. The cost of a failure must follow the active timelines.
 
-This entry covers the rules, their model, and the state machines in the simulation. Nothing is timed yet, and
-`LogNodeSettings::hibernation_delay` is off outside the simulation. "Still to do" says why.
+The first half of this entry covers the rules, their model, and the simulation. The second, from "The record", covers scale.
 
 ## What one digest covers
 
@@ -98,14 +97,52 @@ which orders reports by time, objected.
 Planted faults: no wake-up for a difference, an unmarked group, an unrestored group status, no notices and no first list each failed
 one to three tests. A wake-up without a write failed none, so it has its own test now.
 
+## The record
+
+All figures below are from one run each, with three log nodes, on 32 cores that other work kept at a load of 80 to 130. An empty fleet's
+commit took 15 ms at the median and 27 ms at p99 there. Memory and counts are reliable, and times are upper bounds.
+
+| Option | Bytes per replica | Verdict |
+|---|---|---|
+| The stored metadata in a B-tree with its digest, and a hash map of ids | About 350, calculated | The first version |
+| A fixed slot of 128 bytes | About 150, calculated | Rejected. A history has 0 to 16 terms, so it wastes half of most slots, and still needs an overflow. |
+| Read the metadata from the disk at a wake-up | About 60, calculated | Rejected. A vote would wait for a read, and a digest of a small range for 64. |
+| **Varints relative to the log's end, a slab, an index of slots, and a 16-ary tree of digests** | 53 and a payload of 54 (unused), under 80 (one term) or under 144 (16 terms) | Chosen |
+
+With 667,000 unused replicas a log node has 188 to 226 MiB, of which 40 are those of an empty node and about 20 the catalog. That is 200 to 260 bytes
+each with the log store's share, against 2.4 KiB. A replica with 16 terms exceeds the 256 by up to 70.
+
+## Each change
+
+| Change | Before | After |
+|---|---|---|
+| Groups, as above: a reboot 11 s after a peer's death | Two thirds of the timelines wait for the dead node | Commits resume 3.2 s after the start |
+| The same: a reboot of all nodes, first commit and all verified | Over 64 s | 8.8 and 10.4 s |
+| Building the trees by sorting, and comparing the catalog in id order: one reboot until ready | 4.8 to 5.5 s | 3.2 s. Insertions and lookups had been 40% of the profile. |
+| New replicas as records | Each was a full replica for 30 s | 205 MiB after creating 667,000, with peaks of 262 to 451 |
+| A part of 128 catalog changes per write, instead of 1,024 per tick | 33 to 37 s for 667,000 | 28 s at syncs of 5 ms and more. Not measured on a quiet disk. |
+| A rate for wake-ups by comparisons: a wiped disk with 100,000 written replicas | All awake at once | At most 4,200 awake, 13 s, others' commit p99 53 ms |
+
+The priority for fetches that a client waits for was not measured by itself.
+
+## What went wrong
+
+- **A request for a replica's state woke it.** A scenario's final check asks for all 667,000. At a load of 180, a rebooted node's group was then
+  unverified for four minutes. I infer the cause from the events: thousands of replicas were awake at any time, so nearly every range differed, the
+  clients' fetches starved the comparison's wake-ups, and any pause of 2 s restarted it. A record now answers by itself, the timeout is 10 s once the
+  peer has answered, clients' fetches do not count, and the window is 512 requests. That run was not repeated.
+- **Notices that kept the peers of a streaming replica awake** lived for an hour. They ended a wake-up every 10 s on the third replica. Parked streams
+  let all three hibernate, so they were deleted.
+- **A hold kept a replica awake,** and every PostgreSQL database with a backup has one. Hibernating with held segments would repeat their
+  comparison at each wake-up, and need a wake-up for each release and for disk pressure. An idle replica trims them instead, because the store has them.
+- **Three empty disks matched each other** once they held records. A damaged group now needs a verified peer, like one replica.
+- **A verified group woke everything for a wiped peer,** which does the same work itself. It now ends such a comparison.
+- A simulated operator who repeated a repair every 100 ms restarted the reconciliation forever. A repair that changes nothing now keeps the answers.
+- The commit that deletes `former_owners` has the subject "fmt" by mistake. Only page servers of 0.3.0 needed it.
+
 ## Still to do
 
-- The broker's health and views, `status` and the harness take a timeline without reports for one without replicas. The page server must
-  call `permit_hibernation` after the format gate. These keep the setting off.
-- A page server's start subscribes to every timeline, which wakes two replicas each. It keeps a stream and a broker registration for each.
-- A record is the encoded metadata in a B-tree, and not yet within 256 bytes. The log store's manifest still lists every timeline.
-- A damaged or empty disk wakes all its replicas at once, and so does a peer without the group. That needs a window.
-- Offloaded bytes keep a replica awake, and disk pressure wakes those with bytes. Partial segments end both.
-- A replica that differs only in an external consumer's claim wakes at each comparison, as does the third replica beside two with open streams.
-- A woken replica has no writer session, so `timeline status` would call a connected `ingest` absent.
-- A writer that a seal has superseded repeats its announcement until its next append, which keeps one replica awake.
+- A first commit within 3 s of a reboot of all nodes is not shown. A start still decodes every record, which takes most of it.
+- A wiped disk and a move handle each written replica by itself, at about 7,500 a second here. Copying records by range would avoid the wake-ups.
+- The allocator is 12% of the event loop beside 667,000 records. An arena would keep them from fragmenting the heap.
+- A burst of activity leaves its peak of memory with the allocator.

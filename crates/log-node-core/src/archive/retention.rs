@@ -116,6 +116,16 @@ impl Replica {
             .record_when_durable(context, Event::Offloaded { timeline, lsn });
     }
 
+    /// Returns whether the disk has a segment that only a hold keeps from being trimmed.
+    pub(crate) fn has_held_segment(&self, context: &Context) -> bool {
+        self.is_trim_held && self.may_trim(context, self.get_trimmable_lsn())
+    }
+
+    /// Trims the segments for which [`Self::has_held_segment`] is true. The store has them.
+    pub(crate) fn trim_past_holds(&mut self, context: &mut Context) {
+        self.trim_prefix(context, self.get_trimmable_lsn());
+    }
+
     fn may_trim(&self, context: &Context, lsn: Lsn) -> bool {
         lsn > self.log.get_start_lsn() && self.alarm.is_none() && !context.store.is_suspended
     }

@@ -36,12 +36,10 @@ impl Replica {
         self.acceptor.end_lsn > self.get_released_lsn()
     }
 
-    /// Returns whether the quiescent replica has been idle for `delay`, and would lose nothing in a
-    /// restart but its streams.
-    pub(super) fn may_hibernate(&self, context: &Context, delay: Duration) -> bool {
+    /// Returns whether the quiescent replica would lose nothing in a restart but its streams.
+    pub(super) fn may_hibernate(&self, context: &Context) -> bool {
         let segment_lsn = self.spec.segment_size.round_down(self.acceptor.end_lsn);
-        self.is_idle(context.now, delay)
-            && !self.has_unreleased_bytes()
+        !self.has_unreleased_bytes()
             && self.log.get_start_lsn() >= segment_lsn
             && self.log.get_extents().is_empty()
             && !context.archiver.sweeps.keeps_awake(self.spec.id)
@@ -51,7 +49,7 @@ impl Replica {
             && !self.streams.is_behind(self.acceptor.commit_lsn)
     }
 
-    fn is_idle(&self, now: Instant, delay: Duration) -> bool {
+    pub(super) fn is_idle(&self, now: Instant, delay: Duration) -> bool {
         match self.activity {
             Activity::Client(time) => now - time >= delay,
             Activity::Woken(time) | Activity::Unmatched(time) => now - time >= MIN_AWAKE_DURATION,

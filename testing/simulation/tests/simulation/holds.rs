@@ -108,9 +108,9 @@ fn idle_replicas_trim_held_segments_above_a_quarter_of_the_disk() {
 }
 
 #[test]
-fn hold_keeps_segments_of_a_timeline_that_has_hibernated() {
+fn hold_keeps_segments_while_the_timeline_is_in_use_and_keeps_no_replica_awake() {
     let mut settings = SimulationSettings::default();
-    settings.log_node.hibernation_delay = Some(std::time::Duration::from_secs(1));
+    settings.log_node.hibernation_delay = Some(std::time::Duration::from_secs(40));
     let mut simulation = start_scenario_with(settings);
     simulation.check_hibernation();
     create_hold(&mut simulation, Lsn(SEGMENT_BYTES + 1));
@@ -121,9 +121,7 @@ fn hold_keeps_segments_of_a_timeline_that_has_hibernated() {
     }
     expect_first_segment(&mut simulation, 1);
 
-    let hold = simulation.get_catalog().list_holds(TIMELINE).remove(0);
-    let (name, id) = (hold.name, hold.id);
-    change_hold(&mut simulation, HoldChange::Release { name, id });
-    expect_first_segment(&mut simulation, 4);
     simulation.check_hibernation();
+    expect_first_segment(&mut simulation, 4);
+    assert_eq!(simulation.get_stored_lsn(TIMELINE), Lsn(4 * SEGMENT_BYTES));
 }

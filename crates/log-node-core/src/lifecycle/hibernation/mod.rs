@@ -42,13 +42,19 @@ impl LogNode {
         let Some(delay) = self.context.get_hibernation_delay() else {
             return;
         };
-        let idle_replicas = self
-            .replicas
-            .iter_quiescent(slice)
-            .filter(|replica| replica.may_hibernate(&self.context, delay));
-        let timelines = idle_replicas.map(|replica| replica.spec.id);
-        for timeline in Vec::from_iter(timelines.take(MAX_CHANGES_PER_TICK)) {
-            self.hibernate_replica(timeline);
+        let idle_replicas = self.replicas.iter_quiescent(slice).filter(|replica| {
+            replica.is_idle(self.context.now, delay)
+                && (replica.has_held_segment(&self.context) || replica.may_hibernate(&self.context))
+        });
+        let entries =
+            idle_replicas.map(|replica| (replica.spec.id, replica.has_held_segment(&self.context)));
+        for (timeline, has_held_segment) in Vec::from_iter(entries.take(MAX_CHANGES_PER_TICK)) {
+            // Every database with a backup has a hold, which must not keep it awake.
+            if has_held_segment {
+                self.update_replica(timeline, Replica::trim_past_holds);
+            } else {
+                self.hibernate_replica(timeline);
+            }
         }
     }
 
