@@ -49,7 +49,9 @@ These all have the separate files:
 - The wait costs up to 28 MB for each tier, and a read of a timeline's last two minutes has more extents. A node that needs over 7.5 s for a checkpoint's
   bytes, like those of the reference fleet, merges runs a little later than before.
 
-**The target for writes is missed.**
+**The target for writes is missed.** The whole slice with 10,000 idle timelines and no fault, for 80 s on an idle machine's disk and with the running digests below,
+wrote 2.17, 2.14 and 2.14 times its bytes, and read 1.15, 1.14 and 1.11 times. So the reads miss their target too, narrowly. That is more than the benchmark's system calls,
+probably because a short read loads the 64 KiB around it. A run of 40 s ends before most merges, and wrote 1.78 against 2.11 before.
 
 ## Running digests
 
@@ -68,3 +70,6 @@ different still uploads, or raises its alarm, from its disk.
 **What still finds a damaged local copy.** Every read checks its blocks, and the scrubber reads all live ones. A copy whose digest has matched is about to be discarded, so
 damage to it no longer matters, and is no longer repaired first. A defect of the log store that returned wrong bytes with valid checksums is still found on the uploader:
 its object comes from its disk, and both peers compare that with what they received. It is no longer found on those peers, until they upload or serve such bytes.
+
+Their gain was not isolated in the slice. By construction they end two thirds of the reads of segments, and `only_the_uploader_reads_a_segment_from_its_disk` bounds the rest. The
+thread took 0.02 cores there, and 0.06 with 133,000 active timelines, each of which has about 450 bytes of state once its appends include the start of a segment.
