@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 
 use anyhow::Result;
+use serde::Deserialize;
 use walbroker_client_core::consumer::ChangeReason;
 use walbroker_core::{NodeId, ShardId, TimelineId};
 use walbroker_log_node_core::{Event, UploadOutcome};
@@ -19,7 +20,7 @@ use crate::history::Micros;
 use crate::store_service::{RequestMethod, RequestOutcome, RequestRecord};
 
 /// The part of a page server's event log that names its sources.
-#[derive(serde::Deserialize)]
+#[derive(Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 enum SourceEvent {
     SourceChanged {
@@ -32,9 +33,23 @@ enum SourceEvent {
     Other,
 }
 
+/// A scenario can run the nodes of an earlier release.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "an event of a log node")]
+enum LogNodeEvent {
+    Current(Event),
+    Retired(RetiredEvent),
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum RetiredEvent {
+    ExtentRelocated,
+}
+
 impl Loader<'_> {
     pub(super) fn load_log_node_events(&self, source: &Source, node: NodeId) -> Result<()> {
-        source.read_events(|time, event| match event {
+        let handle_event = |time, event| match event {
             Event::Trimmed { timeline, lsn } => self.update_timeline(timeline, |timeline| {
                 timeline.trims.push(Trim { time, node, lsn })
             }),
@@ -68,6 +83,11 @@ impl Loader<'_> {
                 self.disk_peaks.lock().push((time, node, peak_bytes))
             }
             _ => {}
+        };
+        source.read_events(|time, event| {
+            if let LogNodeEvent::Current(event) = event {
+                handle_event(time, event)
+            }
         })
     }
 
@@ -317,5 +337,23 @@ fn add_range(
             end_lsn,
             chunks: Vec::from_iter(chunk),
         }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn event_of_an_earlier_release_is_accepted_and_an_unknown_one_is_refused() {
+        let parse_event = |name: &str| {
+            let text = format!(r#"{{"event":"{name}","timeline":"{:032}","lsn":1}}"#, 1);
+            serde_json::from_str::<LogNodeEvent>(&text).ok()
+        };
+        let event = parse_event("trimmed");
+        assert!(matches!(event, Some(LogNodeEvent::Current(_))));
+        let event = parse_event("extent_relocated");
+        assert!(matches!(event, Some(LogNodeEvent::Retired(_))));
+        assert!(parse_event("unknown").is_none());
     }
 }
