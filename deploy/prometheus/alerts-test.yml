@@ -50,6 +50,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'walbroker_fleet_absent_ingest{instance="a", timeline="T"}', values: 1x2 }
+      - { series: 'walbroker_fleet_absent_ingest{instance="a"}', values: 0x2 }
       - { series: 'walbroker_fleet_absent_ingest{instance="b", timeline="T"}', values: 1x2 }
     promql_expr_test:
       - expr: count by (timeline) (ALERTS{alertname="WalbrokerDatabaseStuck", alertstate="firing"})

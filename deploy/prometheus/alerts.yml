@@ -82,7 +82,7 @@ groups:
         annotations:
           summary: A gateway is down, and its clients can write only if they know another. Restart it; it needs no state.
       - alert: WalbrokerDatabaseStuck
-        expr: max without (instance, job) (walbroker_fleet_absent_ingest)
+        expr: max without (instance, job) (walbroker_fleet_absent_ingest) > 0
         labels: { severity: critical }
         annotations:
           summary: "Nothing ingests the WAL of {{ with $labels.database }}database {{ . }}, {{ end }}timeline {{ $labels.timeline }}, so its commits wait. `walbroker timeline status` shows the cause."

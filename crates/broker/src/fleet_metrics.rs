@@ -63,6 +63,9 @@ impl FleetMetrics {
             max_lag_bytes: add_metric(registry, "max_lag_bytes", "The same for the worst timeline"),
         };
         metrics.state.set(HealthState::Unknown as i64);
+        // An empty family is not exported, which would look like a broker without this metric.
+        let empty_labels = ["timeline", "database"].map(|name| (name, String::new()));
+        metrics.absent_ingest.get_or_create(&empty_labels).set(0);
         metrics
     }
 
