@@ -13,6 +13,7 @@ use walbroker_core::NodeId;
 use crate::identity::{IdentityRecord, MARKER_KEY, Marker, StoredIdentity};
 use crate::keys::{
     CATALOG_PREFIX, CHECKPOINTS_PREFIX, IDENTITY_PREFIX, SEGMENTS_PREFIX, TAILS_PREFIX,
+    TIMES_PREFIX,
 };
 use crate::write_counter::COUNTERS_PREFIX;
 use crate::{RemoteStore, StoreError, StoreId};
@@ -172,7 +173,8 @@ impl RemoteStore {
     /// Compares the keys and sizes of all objects, the end of the chain, and the write counters, which
     /// are the only objects that a node overwrites and relies on.
     async fn require_complete_copy(&self, previous: &Self) -> Result<(), StoreError> {
-        let mut prefixes = vec![CATALOG_PREFIX.to_owned(), COUNTERS_PREFIX.to_owned()];
+        let mut prefixes =
+            Vec::from([CATALOG_PREFIX, COUNTERS_PREFIX, TIMES_PREFIX].map(str::to_owned));
         for prefix in [SEGMENTS_PREFIX, CHECKPOINTS_PREFIX, TAILS_PREFIX] {
             prefixes.extend(previous.list_child_prefixes(prefix).await?);
         }

@@ -15,6 +15,7 @@ use walkdir::WalkDir;
 use crate::blocking::run_blocking;
 use crate::keys::{
     CATALOG_PREFIX, CHECKPOINTS_PREFIX, MARKS_PREFIX, PROBES_PREFIX, SEGMENTS_PREFIX, TAILS_PREFIX,
+    TIMES_PREFIX,
 };
 use crate::{RemoteStore, StoreError};
 
@@ -83,6 +84,7 @@ impl RemoteStore {
             PROBES_PREFIX,
             SEGMENTS_PREFIX,
             TAILS_PREFIX,
+            TIMES_PREFIX,
         ];
         let is_own_name = |name: &str| prefixes.contains(&format!("{name}/").as_str());
         let result = fs::metadata(path).and_then(|metadata| match metadata.mode() & OTHER_BITS {
