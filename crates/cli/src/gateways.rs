@@ -1,10 +1,12 @@
 //! Whether a command uses gateways, and how `status` shows them.
 
+use anyhow::Context;
 use serde::Serialize;
 use walbroker_client::{Client, ClientSettings, GatewayClient, Transport};
+use walbroker_core::ClusterId;
 use walbroker_health::{Finding, diagnose_certificate};
 use walbroker_proto::v1::gateway_registry_client::GatewayRegistryClient;
-use walbroker_proto::v1::{GatewayReport, ListGatewaysRequest};
+use walbroker_proto::v1::{GatewayReport, ListGatewaysRequest, ListGatewaysResponse};
 
 use crate::brokers::BrokerAddresses;
 use crate::output::format_table;
@@ -33,7 +35,9 @@ impl GatewayAddresses {
         if let Some(client) = self.create_client(settings)? {
             return Ok(Route::Gateway(client));
         }
-        Transport::new(&settings.transport)?.require_administrator()?;
+        Transport::new(&settings.transport)?
+            .require_administrator()
+            .context("without --gateway, this command needs the certificate of admin")?;
         let client = Client::connect_without_listing(settings).await?;
         Ok(Route::Direct(client))
     }
@@ -61,6 +65,26 @@ fn has_tenant_certificate(settings: &ClientSettings) -> anyhow::Result<bool> {
     Ok(identity.get_tenant_restriction().is_some())
 }
 
+/// Returns the last report of each gateway of `cluster`.
+pub(crate) async fn query_gateways(
+    transport: &Transport,
+    brokers: &BrokerAddresses,
+    cluster: ClusterId,
+) -> anyhow::Result<ListGatewaysResponse> {
+    let query = async |channel| {
+        let request = ListGatewaysRequest {
+            cluster: cluster.to_string(),
+        };
+        let response = GatewayRegistryClient::new(channel)
+            .list_gateways(request)
+            .await?;
+        Ok(response.into_inner())
+    };
+    brokers
+        .query_channels(transport, query, |listing| listing.is_rebuilding)
+        .await
+}
+
 /// A gateway in `status`.
 #[derive(Serialize)]
 pub(crate) struct GatewayStatus {
@@ -76,18 +100,7 @@ impl GatewayStatus {
     /// Returns the gateways that a broker knows. `status` reports elsewhere if none answers.
     pub(crate) async fn list_gateways(client: &Client, brokers: &BrokerAddresses) -> Vec<Self> {
         let cluster = client.get_catalog_client().get_catalog().get_cluster_id();
-        let query = async |channel| {
-            let request = ListGatewaysRequest {
-                cluster: cluster.to_string(),
-            };
-            let response = GatewayRegistryClient::new(channel)
-                .list_gateways(request)
-                .await?;
-            Ok(response.into_inner())
-        };
-        let listing = brokers.query_channels(client.get_transport(), query, |listing| {
-            listing.is_rebuilding
-        });
+        let listing = query_gateways(client.get_transport(), brokers, cluster);
         let reports = listing.await.unwrap_or_default().gateways.into_iter();
         let convert_report = |report: GatewayReport| Self {
             id: report.id,

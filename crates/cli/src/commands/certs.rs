@@ -56,7 +56,7 @@ pub(crate) struct CreateArguments {
     /// Reissue the certificates of the named ids, or without ids those of admin and broker. A new authority also replaces their keys
     #[arg(long)]
     renew: bool,
-    /// Like --renew, but with new keys. Each previous certificate stays as replaced-cert.pem, for `certs revoke`
+    /// Like --renew, but with new keys. The previous certificates stay in replaced-cert.pem, for `certs revoke`
     #[arg(long)]
     rekey: bool,
     #[command(flatten)]

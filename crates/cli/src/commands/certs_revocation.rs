@@ -5,23 +5,30 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use walbroker_catalog::{NodeSpec, NodeState};
 use walbroker_client::ClientSettings;
+use walbroker_core::{ClusterId, NodeId};
 use walbroker_proto::{Identity, KeyHash, REVOCATION_FILE, Transport, format_error_chain};
 
+use crate::brokers::BrokerAddresses;
 use crate::catalog::open_catalog_as_administrator;
+use crate::gateways::query_gateways;
 use crate::output::write_output;
 
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Stays below the usual limit of 1,024 open files.
 const MAX_PARALLEL_EXCHANGES: usize = 256;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// A certificate's PEM file, or its TLS directory
+    /// A PEM file with one or more certificates, or a TLS directory
     #[arg(required = true, value_name = "CERTIFICATE")]
     paths: Vec<PathBuf>,
+    /// Address of a broker, through which the command waits for the gateways
+    #[arg(long = "broker", value_name = "HOST:PORT", value_delimiter = ',', value_parser = walbroker_service::parse_address)]
+    brokers: Vec<String>,
     #[command(flatten)]
     client: ClientSettings,
 }
@@ -33,8 +40,8 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let certificates = arguments
         .paths
         .iter()
-        .map(|path| KeyHash::read_certificate(path));
-    let certificates = certificates.collect::<Result<Vec<_>, _>>()?;
+        .map(|path| KeyHash::read_certificates(path));
+    let certificates = certificates.collect::<Result<Vec<_>, _>>()?.concat();
     let keys = Vec::from_iter(certificates.iter().map(|(key, _)| *key));
     ensure!(
         !keys.contains(&own_key),
@@ -62,15 +69,11 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             .map(|(key, identity)| format!("{key} # {identity}\n")),
     );
     write_output(text.as_bytes())?;
-    let is_revoked_node = |spec: &NodeSpec| {
-        let identity = Identity::from_node(spec.role, spec.id);
-        certificates
-            .iter()
-            .any(|certificate| certificate.1 == identity)
-    };
+    let is_revoked = |identity| certificates.iter().any(|(_, other)| *other == identity);
     let failures = nodes.iter().zip(&results).filter_map(|(spec, result)| {
         let error = result.as_ref().err()?;
-        let is_expected = is_revoked_node(spec) && error.contains("is revoked");
+        let is_expected =
+            is_revoked(Identity::from_node(spec.role, spec.id)) && error.contains("is revoked");
         (!is_expected).then(|| format!("node {} at {}: {error}", spec.id, spec.address))
     });
     let failures = Vec::from_iter(failures);
@@ -82,7 +85,58 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         failures.join("\n")
     );
     eprintln!("{confirmed_count} nodes have confirmed the revocation");
-    Ok(())
+    let brokers = BrokerAddresses {
+        brokers: arguments.brokers,
+    };
+    let deadline = Instant::now() + arguments.client.timeout;
+    wait_for_gateways(
+        &transport,
+        &brokers,
+        catalog.get_cluster_id(),
+        deadline,
+        is_revoked,
+    )
+    .await
+}
+
+/// Tenants connect to gateways, which the catalog does not list. Each gets the keys from a node, and
+/// reports their number to the brokers. One whose own key `is_revoked` may be unable to report.
+async fn wait_for_gateways(
+    transport: &Transport,
+    brokers: &BrokerAddresses,
+    cluster: ClusterId,
+    deadline: Instant,
+    is_revoked: impl Fn(Identity) -> bool,
+) -> anyhow::Result<()> {
+    let key_count = transport.get_revoked_key_count() as u64;
+    loop {
+        let Ok(listing) = query_gateways(transport, brokers, cluster).await else {
+            eprintln!(
+                "warning: no gateway has confirmed it, because no --broker answers: each accepts the keys for about 1 s more"
+            );
+            return Ok(());
+        };
+        let unconfirmed = listing.gateways.iter().filter(|report| {
+            report.revoked_key_count < key_count
+                && !is_revoked(Identity::Gateway(NodeId(report.id)))
+        });
+        let mut unconfirmed =
+            Vec::from_iter(unconfirmed.map(|report| {
+                format!("gateway {} at {}", report.id, report.address.escape_debug())
+            }));
+        if listing.is_rebuilding {
+            unconfirmed.push("any gateway that has yet to reach the broker".to_owned());
+        }
+        if unconfirmed.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "these have not confirmed the revocation within --timeout, and get it once they reach a node or a broker: {}",
+            unconfirmed.join(", ")
+        );
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn send_revocations(transport: &Transport, spec: &NodeSpec) -> Result<(), String> {

@@ -111,18 +111,20 @@ impl CertificateAuthority {
         verify_signature().is_some()
     }
 
-    /// Like [`Self::issue_certificate`], but with a new key. The previous certificate stays in the
-    /// directory, for its revocation.
+    /// Like [`Self::issue_certificate`], but with a new key. Every replaced certificate stays in
+    /// the directory, so that the key which has leaked can still be revoked after a repetition.
     pub fn replace_key(
         &self,
         identity: Identity,
         validity: Duration,
     ) -> Result<PathBuf, AuthorityError> {
         let files = KeyDirectory(self.directory.join(identity.to_string()));
-        files.write_file(
-            REPLACED_CERTIFICATE_FILE,
-            &files.read_file(CERTIFICATE_FILE)?,
-        )?;
+        let mut certificates = files.read_file(CERTIFICATE_FILE)?;
+        if files.contains(REPLACED_CERTIFICATE_FILE) {
+            certificates.push('\n');
+            certificates += &files.read_file(REPLACED_CERTIFICATE_FILE)?;
+        }
+        files.write_file(REPLACED_CERTIFICATE_FILE, &certificates)?;
         self.write_certificate(identity, validity, false)
     }
 

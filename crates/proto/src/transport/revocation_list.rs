@@ -25,14 +25,26 @@ pub struct KeyHash(pub(super) [u8; 32]);
 impl KeyHash {
     /// Returns the key and the identity of the first certificate in the PEM file or TLS directory `path`.
     pub fn read_certificate(path: &Path) -> Result<(Self, Identity), TransportError> {
+        Ok(Self::read_certificates(path)?[0])
+    }
+
+    /// Like [`Self::read_certificate`], for every certificate that names an identity, so not for the
+    /// authorities of a chain. The result is never empty.
+    pub fn read_certificates(path: &Path) -> Result<Vec<(Self, Identity)>, TransportError> {
         if path.is_dir() {
-            return Self::read_certificate(&path.join(CERTIFICATE_FILE));
+            return Self::read_certificates(&path.join(CERTIFICATE_FILE));
         }
         let text = read_text(path)?;
-        let certificate = CertificateDer::from_pem_slice(text.as_bytes()).ok();
-        certificate
-            .and_then(|der| Self::from_certificate(&der).zip(Identity::from_certificate(&der)))
-            .ok_or_else(|| TransportError::NoIdentity(path.to_owned()))
+        let certificates: Result<Vec<_>, _> =
+            CertificateDer::pem_slice_iter(text.as_bytes()).collect();
+        let keys =
+            Vec::from_iter(certificates.iter().flatten().filter_map(|der| {
+                Self::from_certificate(der).zip(Identity::from_certificate(der))
+            }));
+        if keys.is_empty() {
+            return Err(TransportError::NoIdentity(path.to_owned()));
+        }
+        Ok(keys)
     }
 
     pub(super) fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {

@@ -168,6 +168,36 @@ async fn revoked_tenant_loses_its_sessions_without_the_store_and_stays_refused_a
 }
 
 #[tokio::test]
+async fn gateways_refuse_the_key_of_an_earlier_rekey_once_the_command_returns() {
+    let cluster = start_cluster().await;
+    let directory = cluster
+        .create_transport_settings(WRITER)
+        .unwrap()
+        .tls_directory
+        .unwrap();
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["ca.pem", "cert.pem", "key.pem"] {
+        std::fs::copy(directory.join(name), copy.path().join(name)).unwrap();
+    }
+    let settings = TransportSettings {
+        tls_directory: Some(copy.path().to_owned()),
+        ..TransportSettings::default()
+    };
+    let leaked = Transport::new(&settings).unwrap();
+    for _ in 0..2 {
+        replace_key(&cluster, &format!("--writers={TENANT}")).await;
+    }
+    revoke_certificate(&cluster, directory.join("replaced-cert.pem")).await;
+    for node in [
+        NodeName::LogNode(NodeId(1)),
+        NodeName::Gateway(NodeId(1)),
+        NodeName::Gateway(NodeId(2)),
+    ] {
+        assert!(is_refused(&cluster, &leaked, node).await, "{node}");
+    }
+}
+
+#[tokio::test]
 async fn revoked_log_node_gets_no_bytes_until_it_has_a_new_key() {
     let cluster = start_cluster().await;
     let mut fixture = Fixture::start(&cluster, connect_stub(&cluster, 1, WRITER)).await;
