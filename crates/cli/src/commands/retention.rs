@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
 use walbroker_client::{ClientSettings, PolicyPreview, RetentionPolicy, RetentionScope};
+use walbroker_service::ambiguity::check_duration;
 
 use crate::gateways::{GatewayAddresses, Route};
 use crate::output::{OutputArguments, format_count};
@@ -59,8 +61,20 @@ fn parse_scope(text: &str) -> Result<RetentionScope, &'static str> {
     scope.ok_or("expected `cluster`, `tenant:ID` or 32 hexadecimal digits")
 }
 
-fn parse_policy(text: &str) -> Result<RetentionPolicy, humantime::DurationError> {
-    let max_age = (text != "unlimited").then(|| humantime::parse_duration(text));
+/// `6m` is refused too: for an age it can mean six months, and an expiry cannot be undone.
+fn parse_max_age(text: &str) -> anyhow::Result<Duration> {
+    let mut units = text.split(|character: char| !character.is_alphabetic());
+    ensure!(
+        !units.any(|unit| unit.eq_ignore_ascii_case("m")),
+        "the units m and M are ambiguous: write min or months"
+    );
+    check_duration(text)?;
+    humantime::parse_duration(text)
+        .map_err(|error| anyhow!("expected a duration such as 7d, or `unlimited`: {error}"))
+}
+
+fn parse_policy(text: &str) -> anyhow::Result<RetentionPolicy> {
+    let max_age = (text != "unlimited").then(|| parse_max_age(text));
     let to_seconds = |age: Duration| {
         age.as_secs()
             .saturating_add((age.subsec_nanos() > 0).into())
@@ -134,4 +148,19 @@ async fn print_policy(route: &Route, target: &ScopeArguments) -> anyhow::Result<
     target
         .output
         .print_value(&value, |_| format!("{scope} keeps {limit}, by {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ambiguous_max_age_is_refused() {
+        for text in ["6m", "6M", "1y 6m", "1 30d"] {
+            assert!(parse_policy(text).is_err(), "{text}");
+        }
+        for (text, seconds) in [("6min", 360), ("1month", 2_630_016), ("1500ms", 2)] {
+            assert_eq!(parse_policy(text).unwrap().max_age_seconds, Some(seconds));
+        }
+    }
 }

@@ -3,6 +3,8 @@
 use std::time::SystemTime;
 
 use anyhow::Context;
+use chrono::{DateTime, FixedOffset};
+use walbroker_service::ambiguity::check_duration;
 
 use super::TimelineArguments;
 use crate::gateways::{GatewayAddresses, Route};
@@ -21,10 +23,14 @@ pub(crate) struct Arguments {
 /// A time without an offset is refused, because a wrong guess of its zone would be hours off.
 fn parse_time(text: &str) -> anyhow::Result<SystemTime> {
     let Some(duration) = text.strip_suffix("ago") else {
-        return Ok(chrono::DateTime::parse_from_rfc3339(text)
+        // The second format is PostgreSQL's, whose offset has no minutes.
+        return Ok(text
+            .parse::<DateTime<FixedOffset>>()
+            .or_else(|_| DateTime::parse_from_str(text, "%F %T%.f%#z"))
             .context("expected RFC 3339 with an offset, or a duration and `ago`")?
             .into());
     };
+    check_duration(duration)?;
     let time = SystemTime::now().checked_sub(humantime::parse_duration(duration)?);
     Ok(time.unwrap_or(SystemTime::UNIX_EPOCH))
 }
@@ -43,4 +49,25 @@ pub(super) async fn print_lsn(arguments: Arguments) -> anyhow::Result<()> {
     target
         .output
         .print_value(&answer, |answer| answer.lsn.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_is_read_as_psql_and_date_print_it() {
+        let expected = parse_time("2027-01-31T09:30:00.5Z").unwrap();
+        for text in [
+            "2027-01-31 09:30:00.5+00",
+            "2027-01-31 04:30:00.5-05",
+            "2027-01-31T15:00:00.5+0530",
+            "2027-01-31 09:30:00.5 UTC",
+        ] {
+            assert_eq!(parse_time(text).unwrap(), expected, "{text}");
+        }
+        for text in ["2027-01-31 09:30:00", "5M ago", "1 30s ago"] {
+            assert!(parse_time(text).is_err(), "{text}");
+        }
+    }
 }
