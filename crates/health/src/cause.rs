@@ -104,7 +104,7 @@ define_causes! {
     "Start the missing log nodes, or add log nodes with free space outside the surviving replicas' racks.";
     IngestAbsent, "ingest_absent", Critical,
     "nothing ingests the WAL of a PostgreSQL primary that has not shut down cleanly, so its commits wait",
-    "Start the primary and its `walbroker postgres ingest`, or correct the error. If the primary is lost, fail over or run `walbroker postgres fence`.";
+    "Start the primary, and a gateway of its pool or its `walbroker postgres ingest`, or correct the error. If the primary is lost, fail over or run `walbroker postgres fence`.";
     NodeDown, "down", Degraded,
     "the node is down or cut off",
     "Start it, and read its log if it exits. To retire it, run `walbroker node remove`.";

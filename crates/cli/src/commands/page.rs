@@ -2,12 +2,14 @@
 
 use std::ffi::OsString;
 
+use anyhow::bail;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 use tokio::io::AsyncReadExt;
 use walbroker_client::Client;
 use walbroker_core::Lsn;
 use walbroker_page_core::{PAGE_SIZE, Record};
+use walbroker_proto::Identity;
 
 use super::timeline::{TimelineArguments, append_input, open_input};
 use crate::gateways::GatewayAddresses;
@@ -66,8 +68,12 @@ async fn print_page(arguments: GetArguments) -> anyhow::Result<()> {
         output,
     } = arguments.target;
     let client = Client::connect_to_timeline(&settings, timeline).await?;
+    let identity = client.get_transport().get_own_identity();
     let min_lsn = match arguments.min_lsn {
         Some(lsn) => lsn,
+        None if matches!(identity, Identity::Reader(_)) => bail!(
+            "the certificate of {identity} may not ask the log nodes for the end of the log: pass --min-lsn"
+        ),
         None => client.get_reader().get_commit_lsn(timeline).await?,
     };
     let reader = client.create_page_reader();

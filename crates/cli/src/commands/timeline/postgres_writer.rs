@@ -49,7 +49,7 @@ impl PostgresWriter {
     /// Returns why the primary's commits wait, if the cause is its `ingest`.
     pub(super) fn find_commit_blocker(&self) -> Option<&'static str> {
         (self.is_connected == Some(false) && !self.is_stopped)
-            .then_some("waiting for `walbroker postgres ingest`")
+            .then_some("waiting for `walbroker postgres ingest` or a gateway")
     }
 
     pub(super) fn format_summary(&self) -> String {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use bytesize::ByteSize;
 use serde::Serialize;
 use walbroker_catalog::{ConsumerSpec, Hold, TimelineSpec};
@@ -9,6 +10,7 @@ use walbroker_client::Client;
 use walbroker_core::progress::LeasePromise;
 use walbroker_core::{Lsn, NodeId, StreamEpoch, Term};
 use walbroker_health::{Blockers, Finding, HealthState, ReplicaHealth};
+use walbroker_proto::Identity;
 
 use super::TimelineArguments;
 use super::diagnosis::{ReplicaStatus, TimelineDiagnosis, inspect_timeline};
@@ -63,6 +65,16 @@ pub(super) async fn print_status(arguments: Arguments) -> anyhow::Result<()> {
     let client =
         Client::connect_to_timeline(&target.client.to_store_reader(), target.timeline).await?;
     let spec = client.find_timeline(target.timeline).await?;
+    // The replicas' refusals would otherwise be diagnosed as faults of their nodes.
+    let identity = client.get_transport().get_own_identity();
+    let is_other_consumer = identity
+        .get_consumer_id()
+        .is_some_and(|node| spec.consumer != ConsumerSpec::External(node));
+    ensure!(
+        !is_other_consumer && !matches!(identity, Identity::Reader(_) | Identity::Provisioner),
+        "permission denied: the certificate of {identity} may not ask the replicas of timeline {}, but `timeline watch` shows its progress",
+        spec.id
+    );
     let TimelineDiagnosis {
         replicas,
         applied_lsn,

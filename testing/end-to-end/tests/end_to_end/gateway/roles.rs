@@ -6,6 +6,7 @@ use walbroker_client::{Client, ClientSettings};
 use walbroker_core::{Lsn, Term};
 
 use super::*;
+use crate::support::expect_failure;
 
 const READER: Identity = Identity::Reader(TenantId(TENANT));
 
@@ -155,4 +156,28 @@ async fn consumer_of_all_tenants_streams_its_own_timelines_and_changes_nothing()
         Code::PermissionDenied
     );
     expect_no_catalog_change(&client, specs[0].id).await;
+}
+
+#[tokio::test]
+async fn commands_name_the_certificate_instead_of_diagnosing_healthy_nodes() {
+    let cluster = start_cluster().await;
+    let timeline = create_timeline(&cluster).await;
+    let build_command = |identity, arguments: &[&str]| {
+        let settings = cluster.create_transport_settings(identity).unwrap();
+        let mut command = cluster.build_command(arguments);
+        command.env("WALBROKER_TLS_DIRECTORY", settings.tls_directory.unwrap());
+        command
+    };
+    for identity in [
+        Identity::GlobalConsumer(NodeId(5000)),
+        READER,
+        Identity::Provisioner,
+    ] {
+        let command = build_command(identity, &["timeline", "status", &timeline]);
+        expect_failure(command, "may not ask the replicas").await;
+    }
+    let command = build_command(READER, &["page", "get", &timeline, "1"]);
+    expect_failure(command, "pass --min-lsn").await;
+    let command = build_command(Identity::Provisioner, &["retention", "show", &timeline]);
+    expect_failure(command, "without --gateway").await;
 }
