@@ -214,13 +214,17 @@ async fn revoked_log_node_gets_no_bytes_until_it_has_a_new_key() {
             .get_reader()
             .get_replica_state(NodeId(3), timeline)
             .await;
-        state.unwrap().progress.flush_lsn.0
+        state.map(|state| state.progress.flush_lsn.0)
     };
     // A replica with a link would catch up meanwhile.
     tokio::time::sleep(Duration::from_secs(3)).await;
-    assert!(get_flush_lsn().await < 2);
+    assert!(get_flush_lsn().await.unwrap() < 2);
     replace_key(&cluster, "--log-nodes=3").await;
-    wait_until("the node catches up", async || get_flush_lsn().await == 2).await;
+    // A node that returns from an exclusion closes its sessions, which can fail one request.
+    wait_until("the node catches up", async || {
+        get_flush_lsn().await.is_ok_and(|lsn| lsn == 2)
+    })
+    .await;
 }
 
 #[tokio::test]
