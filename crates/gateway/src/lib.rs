@@ -59,6 +59,7 @@ pub async fn run_gateway(settings: GatewaySettings, context: ServiceContext) -> 
 
 async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> anyhow::Result<()> {
     let (transport, shutdown) = (&context.transport, &context.shutdown);
+    settings.postgres.check_paths()?;
     let listener = transport.bind_listener(settings.node.listen).await?;
     let pins = TimelinePins::new(settings.max_idle_timelines);
     let pool_query = CatalogQuery {

@@ -6,6 +6,7 @@ mod ingestion;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use anyhow::{Context, ensure};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -42,6 +43,21 @@ fn parse_pool(name: &str) -> anyhow::Result<String> {
 }
 
 impl PostgresSettings {
+    /// A wrong path would otherwise first show when this gateway has to take over a database.
+    pub(crate) fn check_paths(&self) -> anyhow::Result<()> {
+        if let Some(path) = &self.pg_password_directory {
+            ensure!(
+                path.is_dir(),
+                "pg_password_directory is {path:?}, which is not a directory"
+            );
+        }
+        if let Some(path) = &self.pg_root_certificate {
+            std::fs::read(path)
+                .with_context(|| format!("cannot read pg_root_certificate {path:?}"))?;
+        }
+        Ok(())
+    }
+
     /// Each connection reads the files again, so a new password or authority needs no restart.
     fn build_primary(&self, name: &str, server: DatabaseServer) -> PrimarySettings {
         let password_directory = self.pg_password_directory.as_ref();

@@ -122,3 +122,23 @@ fn expect_reason<T: std::fmt::Debug>(result: tonic::Result<T>, reason: Reason) -
     assert_eq!(failure.reason, reason, "{failure}");
     failure
 }
+
+#[tokio::test]
+async fn gateway_does_not_start_with_a_missing_postgres_path() {
+    let cluster = start_cluster().await;
+    let nodes = cluster.get_log_node_addresses().join(",");
+    let settings = cluster.create_transport_settings(Identity::Gateway(NodeId(3)));
+    let tls_directory = settings.unwrap().tls_directory.unwrap();
+    for key in ["pg_password_directory", "pg_root_certificate"] {
+        let mut command = cluster.build_command(&[
+            "gateway",
+            "--id=3",
+            "--listen=127.0.0.1:0",
+            "--nodes",
+            &nodes,
+        ]);
+        command.arg("--tls-directory").arg(&tls_directory);
+        command.arg(format!("--{}=absent", key.replace('_', "-")));
+        crate::support::expect_failure(command, key).await;
+    }
+}
