@@ -52,7 +52,7 @@ stopped the node's sweeps. A PUT of a node that had died was left to the hourly 
 | Option | Verdict |
 |---|---|
 | A queue in the catalog, which any node works off | Rejected. It doubles the commits of a deletion, and a cluster before `cluster upgrade` would need the old way too. |
-| **Each member's own queue, as before, as a state machine** | Chosen. 32 sweeps run independently. Members start 5 s apart, and two sweep again after the last possible PUT: 5 listings instead of 6. |
+| **Each member's own queue, as before, as a state machine** | Chosen. 32 sweeps run independently. There are 7 listings instead of 6: each member's first, two after 30 s, and two after the last possible PUT. A first version had 5, of which the last early one came after 10 s, and so left to the 16th minute what the old code had freed after 30 s. A second had 6, and delayed the third member's first sweep to 30 s. |
 
 The run that left 955 timelines was not available, so we ran deletion churn with a killed node and store latency. Each cell is one run of a
 development build on a machine at load 100, before and after this change.

@@ -15,6 +15,13 @@ use crate::due_queue::DueQueue;
 
 /// The delay of a member's first sweep, times its index. Later members normally find nothing.
 const MEMBER_DELAY: Duration = Duration::from_secs(5);
+/// The further sweeps of each member. Whichever has died, another sweeps after the PUTs that usually
+/// are in flight, and after all that can be.
+const LATER_DELAYS: [&[Duration]; 3] = [
+    &[PENDING_UPLOAD_INTERVAL],
+    &[LAST_SWEEP_DELAY],
+    &[PENDING_UPLOAD_INTERVAL, LAST_SWEEP_DELAY],
+];
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const PENDING_UPLOAD_INTERVAL: Duration = Duration::from_secs(30);
 /// Includes a minute for the sender to learn of the change, and for a PUT's own duration.
@@ -79,20 +86,21 @@ pub struct SweepSchedule {
     queue: DueQueue<Garbage>,
     /// When each garbage was last added, until a later sweep of it has succeeded.
     unswept: BTreeMap<Garbage, Instant>,
-    /// No PUT of another node takes effect after these times.
-    last_sweep_times: BTreeMap<Garbage, Instant>,
+    /// A sweep must start at or after each of these times. The key has one of [`LATER_DELAYS`].
+    later_sweep_times: BTreeMap<(Garbage, Duration), Instant>,
 }
 
 impl SweepSchedule {
     /// Schedules an item of [`list_new_garbage`].
     pub fn add_garbage(&mut self, now: Instant, garbage: Garbage, member_index: usize) {
-        let delay = MEMBER_DELAY * member_index as u32;
-        self.schedule_sweeps(now, garbage, delay, member_index > 0);
+        let first_delay = MEMBER_DELAY * member_index as u32;
+        let later_delays = LATER_DELAYS[member_index.min(LATER_DELAYS.len() - 1)];
+        self.schedule_sweeps(now, garbage, first_delay, later_delays);
     }
 
     /// Schedules an item of an earlier process's [`Self::iter_unswept`].
     pub fn restore_garbage(&mut self, now: Instant, garbage: Garbage) {
-        self.schedule_sweeps(now, garbage, Duration::ZERO, true);
+        self.schedule_sweeps(now, garbage, Duration::ZERO, &[LAST_SWEEP_DELAY]);
     }
 
     /// Iterates over what a restart must not forget.
@@ -119,10 +127,12 @@ impl SweepSchedule {
         } else if self.unswept.get(&garbage).is_some_and(is_covered) {
             self.unswept.remove(&garbage);
         }
-        match self.last_sweep_times.get(&garbage) {
-            Some(time) if is_covered(time) => _ = self.last_sweep_times.remove(&garbage),
-            Some(&time) => self.queue.schedule_key(garbage, time),
-            None => {}
+        for key in [PENDING_UPLOAD_INTERVAL, LAST_SWEEP_DELAY].map(|delay| (garbage, delay)) {
+            match self.later_sweep_times.get(&key) {
+                Some(time) if is_covered(time) => _ = self.later_sweep_times.remove(&key),
+                Some(&time) => self.queue.schedule_key(garbage, time),
+                None => {}
+            }
         }
     }
 
@@ -135,15 +145,14 @@ impl SweepSchedule {
         &mut self,
         now: Instant,
         garbage: Garbage,
-        delay: Duration,
-        has_last_sweep: bool,
+        first_delay: Duration,
+        later_delays: &[Duration],
     ) {
         if self.queue.get_count() < MAX_GARBAGE_COUNT {
-            self.queue.schedule_key(garbage, now + delay);
+            self.queue.schedule_key(garbage, now + first_delay);
             self.unswept.insert(garbage, now);
-            if has_last_sweep {
-                self.last_sweep_times
-                    .insert(garbage, now + LAST_SWEEP_DELAY);
+            for &delay in later_delays {
+                self.later_sweep_times.insert((garbage, delay), now + delay);
             }
         }
     }
@@ -173,15 +182,15 @@ mod tests {
         };
         let seconds = Vec::from_iter((0..3600).filter(run_sweep));
         assert_eq!(schedule.iter_unswept().len(), 0);
-        assert_eq!(schedule.last_sweep_times.len(), 0);
+        assert_eq!(schedule.later_sweep_times.len(), 0);
         seconds
     }
 
     #[test]
     fn two_members_and_the_sender_outlast_a_late_put() {
-        assert_eq!(list_sweep_seconds(0, 0), [0]);
+        assert_eq!(list_sweep_seconds(0, 0), [0, 30]);
         assert_eq!(list_sweep_seconds(1, 0), [5, 960]);
-        assert_eq!(list_sweep_seconds(2, 0), [10, 960]);
+        assert_eq!(list_sweep_seconds(2, 0), [10, 30, 960]);
         assert_eq!(list_sweep_seconds(0, 70), [0, 30, 60, 90]);
     }
 
