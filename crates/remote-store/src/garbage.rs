@@ -45,7 +45,12 @@ impl CatalogClient {
                     pending_uploads.remove_expired_entries();
                 }
             };
-            tokio::join!(client.run_sweeps(), client.run_full_sweeps(), prune_uploads);
+            tokio::join!(
+                client.run_sweeps(),
+                client.run_full_sweeps(),
+                client.get_store().delete_failed_probes(),
+                prune_uploads
+            );
         }
     }
 
