@@ -5,6 +5,7 @@ mod comparison;
 mod donors;
 mod elections;
 mod exclusion;
+mod expiry;
 mod failed_openings;
 pub(crate) mod fixture;
 mod format_levels;

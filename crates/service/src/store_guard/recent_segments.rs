@@ -130,12 +130,18 @@ impl StoreGuard {
 
 #[cfg(test)]
 mod tests {
-    use walbroker_catalog::{CatalogScope, ConsumerSpec, NodeRegistration, TimelineRequest};
+    use std::path::Path;
+
+    use walbroker_catalog::{
+        CatalogScope, Change, ConsumerSpec, Expiry, NodeRegistration, TimelineRequest,
+    };
     use walbroker_core::NodeId;
     use walbroker_core::progress::NodeRole;
     use walbroker_remote_store::{CatalogClient, RemoteStore, StoreSettings, initialize_cluster};
 
     use super::*;
+
+    const TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
 
     #[tokio::test]
     async fn first_node_of_a_cluster_writes_a_new_counter_with_each_check() {
@@ -152,12 +158,11 @@ mod tests {
         );
     }
 
-    #[tokio::test]
-    async fn unreadable_sample_fails_no_check_and_is_read_again() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+    /// Returns a catalog with `TIMELINE`.
+    async fn create_catalog(directory: &Path) -> CatalogClient {
+        let store = RemoteStore::open(&StoreSettings::from_directory(directory)).unwrap();
         initialize_cluster(&store).await.unwrap();
-        let catalog = CatalogClient::open(store.clone(), CatalogScope::All, None)
+        let catalog = CatalogClient::open(store, CatalogScope::All, None)
             .await
             .unwrap();
         for id in 1..=3 {
@@ -171,11 +176,44 @@ mod tests {
         }
         let request = TimelineRequest {
             consumer: Some(ConsumerSpec::NONE),
-            ..TimelineRequest::new(1.into())
+            ..TimelineRequest::new(TIMELINE)
         };
         catalog.create_timelines(&[request]).await.unwrap();
+        catalog
+    }
+
+    #[tokio::test]
+    async fn missing_sample_is_a_lost_write_unless_it_has_expired() {
+        let directory = tempfile::tempdir().unwrap();
+        let catalog = create_catalog(directory.path()).await;
+        let spec = catalog.get_catalog().get_timeline(TIMELINE).unwrap();
+        let change = Change::ExpireLog(Expiry {
+            timeline: TIMELINE,
+            lsn: spec.segment_size.get_range(SegmentIndex(1)).start,
+            consumer: spec.consumer,
+            age_seconds: None,
+        });
+        catalog.commit_unconditionally(vec![change]).await.unwrap();
         let mut guard = StoreGuard::new(NodeId(1), Default::default(), catalog, None);
-        let key = format_segment_key(request.id, SegmentIndex(0));
+        let mut check_segment = async |index| {
+            let key = format_segment_key(TIMELINE, SegmentIndex(index));
+            guard.verifier.recent_segments.record_object(&key);
+            guard.check_recent_segments().await
+        };
+        check_segment(0).await.unwrap();
+        let result = check_segment(1).await;
+        assert!(
+            matches!(result, Err(StoreError::LostWrites { .. })),
+            "{result:?}"
+        );
+    }
+
+    #[tokio::test]
+    async fn unreadable_sample_fails_no_check_and_is_read_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let catalog = create_catalog(directory.path()).await;
+        let mut guard = StoreGuard::new(NodeId(1), Default::default(), catalog, None);
+        let key = format_segment_key(TIMELINE, SegmentIndex(0));
         guard.verifier.recent_segments.record_object(&key);
         let path = directory.path().join(key);
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
