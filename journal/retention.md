@@ -87,6 +87,6 @@ With these rules 8,400 seeds pass. We then removed one check at a time:
 | Skipping the comparison of an expired segment | 17 of 200 seeds |
 | Starting checks of the store at `archive_start_lsn` | 2 end-to-end tests |
 | Resetting a shard's expiry in a recovery | 1 end-to-end test |
-| Counting expired segments as uploaded | **None** of 200 seeds |
-| The retry of a failed sweep, and the last sweep | **None** of 200 seeds |
-| The store guard's exemption of expired segments | **None** of the 8 tests in `store_history::retention` |
+| Counting expired segments as uploaded | None of 200 seeds; 1 unit test since |
+| The retry of a failed sweep, and the last sweep | None of 200 seeds; 1 unit test each |
+| The store guard's exemption of expired segments | None of the 8 tests in `store_history::retention`; 1 unit test since |

@@ -30,9 +30,33 @@ pub async fn record_backup(
         .find_timeline(timeline.with_postgres_timeline(number))
         .await?;
     let name = format!("{BACKUP_HOLD_PREFIX}{label}");
-    Ok(client
+    let hold = client
         .create_hold(spec.id, &name, spec.segment_size.round_down(lsn))
-        .await?)
+        .await?;
+    // The hold stops every later expiry, so none can follow this check.
+    if let Some(successor) = find_expired_successor(client, spec.id).await? {
+        client.release_hold(spec.id, &hold).await?;
+        return Err(PostgresError::ExpiredSuccessor(successor));
+    }
+    Ok(hold)
+}
+
+/// Returns a timeline with expired WAL that continues `timeline` in the history of its lineage's newest.
+async fn find_expired_successor(
+    client: &Client,
+    timeline: TimelineId,
+) -> Result<Option<TimelineId>, PostgresError> {
+    let mut lineage = Lineage::default();
+    lineage.load_ancestors(client, timeline).await?;
+    lineage.load_later(client, timeline).await?;
+    let Some(newest) = lineage.iter_specs().next_back() else {
+        return Ok(None);
+    };
+    let catalog = client.get_catalog_client().get_catalog();
+    let history = lineage.iter_shared_ends(newest.id).map(|(spec, _)| spec);
+    let mut successors = history.skip_while(|spec| spec.id != timeline).skip(1);
+    let expired = successors.find(|spec| catalog.get_archive_start_lsn(spec) > spec.start_lsn);
+    Ok(expired.map(|spec| spec.id))
 }
 
 /// Ends the holds of the backup `label` on `timeline` and its ancestors. It fails if there is none.

@@ -205,6 +205,10 @@ pub enum PostgresError {
     #[error("WAL file {name} precedes the timeline's start at LSN {}: take the base backup after `walbroker postgres init`", format_lsn(*start_lsn))]
     BeforeStart { name: String, start_lsn: Lsn },
     #[error(
+        "the backup cannot be recovered, because later WAL in timeline {0} has expired: take a new base backup"
+    )]
+    ExpiredSuccessor(TimelineId),
+    #[error(
         "timeline {0} has no external consumer: only one that was created with --consumer takes restart points"
     )]
     NotExternal(TimelineId),

@@ -4,8 +4,10 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use serde_json::json;
+use walbroker_catalog::{Change, ConsumerSpec, Expiry, TimelineLink, TimelineRequest};
 use walbroker_client::{
-    Client, ClientError, ConsumerEvent, Refusal, RetentionPolicy, RetentionScope, TimeLsn,
+    Client, ClientError, ConsumerEvent, LogConsumer, Refusal, RetentionPolicy, RetentionScope,
+    TimeLsn,
 };
 use walbroker_core::{Lsn, Term};
 use walbroker_proto::v1::create_timeline_request::Consumer;
@@ -61,6 +63,26 @@ async fn wait_for_archive_start(client: &Client, timeline: TimelineId, start_lsn
         })
         .await;
     }
+}
+
+/// Returns a consumer that starts at LSN 0, and its client.
+async fn start_consumer(
+    cluster: &TestCluster,
+    timeline: TimelineId,
+    consumer_id: NodeId,
+) -> (Client, LogConsumer) {
+    let transport =
+        cluster.create_transport_settings(Identity::Consumer(consumer_id, TenantId(TENANT)));
+    let settings = walbroker_client::ClientSettings {
+        transport: transport.unwrap(),
+        ..walbroker_client::ClientSettings::from_nodes(cluster.get_log_node_addresses())
+    };
+    let client = Client::connect(&settings).await.unwrap();
+    let brokers = cluster.get_broker_addresses();
+    let mut consumer = client.create_consumer(&brokers, consumer_id, 1).unwrap();
+    let spec = client.find_timeline(timeline).await.unwrap();
+    consumer.add_timeline(spec, 1, Lsn(0), Term(0));
+    (client, consumer)
 }
 
 #[track_caller]
@@ -170,20 +192,7 @@ async fn external_consumer_limits_expiry_and_a_later_one_learns_where_the_log_st
         .await;
     wait_for_archive_start(&client, timeline, to_lsn(2)).await;
 
-    let transport =
-        cluster.create_transport_settings(Identity::Consumer(consumer_id, TenantId(TENANT)));
-    let settings = walbroker_client::ClientSettings {
-        transport: transport.unwrap(),
-        ..walbroker_client::ClientSettings::from_nodes(cluster.get_log_node_addresses())
-    };
-    let client = Client::connect(&settings).await.unwrap();
-    let mut consumer = client.create_consumer(&[], consumer_id, 1).unwrap();
-    consumer.add_timeline(
-        client.find_timeline(timeline).await.unwrap(),
-        1,
-        Lsn(0),
-        Term(0),
-    );
+    let (_client, mut consumer) = start_consumer(&cluster, timeline, consumer_id).await;
     let batch = tokio::time::timeout(TIMEOUT, consumer.next_batch())
         .await
         .unwrap();
@@ -192,6 +201,83 @@ async fn external_consumer_limits_expiry_and_a_later_one_learns_where_the_log_st
             && matches!(&batch.events[..], [ConsumerEvent::SourceUnavailable { cause, .. }] if cause.contains("first readable LSN is 32768")),
         "{batch:?}"
     );
+}
+
+/// Replicas keep one durable LSN per timeline, and merge it by maximum.
+#[tokio::test]
+async fn known_issue_new_consumer_inherits_the_durable_lsn_of_the_previous_one() {
+    let (cluster, consumer_id) = (start_cluster().await, NodeId(5000));
+    let (timeline, _) =
+        create_log(&cluster, Some(Consumer::ExternalConsumer(consumer_id.0)), 4).await;
+    let (_client, mut consumer) = start_consumer(&cluster, timeline, consumer_id).await;
+    let client = cluster.connect_client().await;
+    let consumption = async {
+        loop {
+            for chunk in consumer.next_batch().await.chunks {
+                consumer.report_durable(timeline, chunk.lsn + chunk.data.len() as u64);
+            }
+        }
+    };
+    let release = wait_until("the first consumer has made the log durable", async || {
+        let result = client.preview_expiry(timeline, to_lsn(2)).await;
+        result.unwrap().archive_start_lsn == to_lsn(2)
+    });
+    tokio::select! {
+        () = release => {}
+        () = consumption => {}
+    }
+    let id = timeline.to_string();
+    cluster
+        .run_command(&["timeline", "set-consumer", &id, "--external-consumer=5001"])
+        .await;
+    let result = client.expire_log(timeline, to_lsn(2)).await.unwrap();
+    let shows = result.archive_start_lsn > Lsn(0);
+    assert!(
+        shows,
+        "known issue no longer shows: a new consumer keeps the log that it has not made durable; remove it from docs/known-issues.md and invert this test"
+    );
+}
+
+#[tokio::test]
+async fn backup_is_not_recorded_after_an_expiry_in_a_later_timeline() {
+    let cluster = start_cluster().await;
+    let [first, second] = [1, 2].map(|number| TimelineId::from(7).with_postgres_timeline(number));
+    let client = cluster.connect_client().await;
+    let catalog = client.get_catalog_client();
+    let requests = [first, second].map(|timeline| TimelineRequest {
+        consumer: Some(ConsumerSpec::NONE),
+        ..TimelineRequest::new(timeline)
+    });
+    catalog.create_timelines(&requests).await.unwrap();
+    let link = Change::LinkTimeline {
+        timeline: second,
+        link: TimelineLink {
+            predecessor: first,
+            switch_lsn: Lsn(100),
+        },
+    };
+    catalog.commit_unconditionally(vec![link]).await.unwrap();
+    let directory = cluster.get_directory().to_str().unwrap();
+    let label = "START WAL LOCATION: 0/28 (file 000000010000000000000000)\n";
+    std::fs::write(cluster.get_directory().join("backup_label"), label).unwrap();
+    let id = first.to_string();
+    let recording = ["postgres", "record-backup", &id, "monday", directory];
+    cluster.run_command(&recording).await;
+    cluster
+        .run_command(&["postgres", "release-backup", &id, "monday"])
+        .await;
+
+    let expiry = Change::ExpireLog(Expiry {
+        timeline: second,
+        lsn: Lsn(requests[1].segment_size.to_bytes()),
+        consumer: ConsumerSpec::NONE,
+        age_seconds: None,
+    });
+    catalog.commit_unconditionally(vec![expiry]).await.unwrap();
+    let expected = format!("timeline {second} has expired");
+    expect_failure(cluster.build_command(&recording), &expected).await;
+    let holds = catalog.refresh_catalog().await.unwrap().list_holds(first);
+    assert_eq!(holds, []);
 }
 
 #[tokio::test]
