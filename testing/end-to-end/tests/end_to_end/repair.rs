@@ -1,6 +1,7 @@
 //! Repair of corrupt blocks, of dead nodes, and of a timeline whose log is lost.
 
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use walbroker_catalog::{ConsumerSpec, TimelineRequest};
 use walbroker_client::Client;
@@ -9,10 +10,11 @@ use walbroker_core::protocol::{
     SessionRole,
 };
 use walbroker_core::{Lsn, NodeId, TimelineId, WriterId};
-use walbroker_harness::store_service::{StoreService, StoreServiceSettings};
+use walbroker_harness::store_service::{RequestMethod, StoreService, StoreServiceSettings};
 use walbroker_local_cluster::NodeName;
 use walbroker_proto::Identity;
 use walbroker_proto::log::open_session;
+use walbroker_remote_store::keys::SEGMENTS_PREFIX;
 
 use crate::support::{TIMEOUT, TestCluster, create_timelines, expect_failure, wait_until};
 
@@ -379,6 +381,25 @@ async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
     assert_eq!(data, "records");
 }
 
+/// Returns the bytes that the process or thread in `directory` has read, except with `recv`.
+fn read_input_counter(directory: &Path) -> u64 {
+    let text = std::fs::read_to_string(directory.join("io")).unwrap();
+    text.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+/// Returns the bytes that `node` has read from files, and the part of its merge thread. That depends on
+/// whether reclamation or trimming comes first.
+fn count_read_bytes(cluster: &TestCluster, node: NodeId) -> [u64; 2] {
+    let pid = cluster.get_node(NodeName::LogNode(node)).get_pid().unwrap();
+    let process = PathBuf::from(format!("/proc/{pid}"));
+    let threads = std::fs::read_dir(process.join("task")).unwrap();
+    let merge_thread = threads.map(|entry| entry.unwrap().path()).find(|thread| {
+        std::fs::read_to_string(thread.join("comm")).is_ok_and(|name| name.trim() == "log-merge")
+    });
+    let background_bytes = read_input_counter(&merge_thread.unwrap());
+    [read_input_counter(&process), background_bytes]
+}
+
 #[tokio::test]
 async fn only_the_uploader_reads_a_segment_from_its_disk() {
     const LOG_BYTES: u64 = 48 << 20;
@@ -396,17 +417,15 @@ async fn only_the_uploader_reads_a_segment_from_its_disk() {
     let catalog = client.get_catalog_client();
     catalog.create_timelines(&[request]).await.unwrap();
     let nodes = [1, 2, 3].map(NodeId);
-    // The first counter, `rchar`, includes reads of files, but not `recv`.
-    let count_read_bytes = || -> u64 {
-        let pids = nodes.map(|node| cluster.get_node(NodeName::LogNode(node)).get_pid().unwrap());
-        let texts = pids.map(|pid| std::fs::read_to_string(format!("/proc/{pid}/io")).unwrap());
-        let counts = texts
-            .iter()
-            .map(|text| text.split_whitespace().nth(1).unwrap());
-        counts.map(|count| count.parse::<u64>().unwrap()).sum()
-    };
     let writer = client.open_writer(TIMELINE).await.unwrap();
-    let initial_bytes = count_read_bytes();
+    let count_foreground_bytes = || -> u64 {
+        let counts = nodes.map(|node| count_read_bytes(&cluster, node));
+        counts
+            .iter()
+            .map(|[all, background]| all - background)
+            .sum()
+    };
+    let initial_bytes = count_foreground_bytes();
     for lsn in (1..=LOG_BYTES >> 16).map(|count| Lsn(count << 16)) {
         writer.append(vec![7; 1 << 16]).await.unwrap();
         // A replica that fell behind would make a peer read its disk.
@@ -425,9 +444,15 @@ async fn only_the_uploader_reads_a_segment_from_its_disk() {
         })
         .await;
     }
-    let read_bytes = count_read_bytes() - initial_bytes;
+    let read_bytes = count_foreground_bytes() - initial_bytes;
+    // If the lease moves, another node can upload a segment again.
+    let mut uploads = store.take_records();
+    uploads.retain(|record| {
+        record.method == RequestMethod::Put && record.key.contains(SEGMENTS_PREFIX)
+    });
+    let uploaded_bytes: u64 = uploads.iter().map(|record| record.byte_count).sum();
     assert!(
-        (LOG_BYTES..2 * LOG_BYTES).contains(&read_bytes),
-        "the nodes have read {read_bytes} bytes"
+        (LOG_BYTES..uploaded_bytes + LOG_BYTES / 2).contains(&read_bytes),
+        "the nodes have read {read_bytes} bytes, and uploaded {uploaded_bytes}"
     );
 }
