@@ -195,14 +195,25 @@ async fn idle_fleet_probes_the_writes_of_its_store() {
 
 #[tokio::test]
 async fn refused_registration_is_shown_until_it_ends() {
-    let mut cluster = TestCluster::create(|_| {}).await;
+    // Only an awake replica registers with the broker.
+    let mut cluster = TestCluster::create(|settings| {
+        settings.log_node_arguments = vec!["--hibernation-delay=1h".into()];
+    })
+    .await;
     cluster
         .get_node_mut(BROKER)
         .arguments
         .push("--max-session-timelines=1".into());
     let fixture = Fixture::start(cluster).await;
+    let client = fixture.cluster.connect_client().await;
+    let wake_timeline = async |timeline: &str| {
+        let writer = client.open_writer(timeline.trim().parse().unwrap());
+        writer.await.unwrap()
+    };
+    let _first_writer = wake_timeline(&fixture.timeline).await;
     fixture.wait_until_healthy().await;
     let timeline = fixture.cluster.run_command(&["timeline", "create"]).await;
+    let _second_writer = wake_timeline(&timeline).await;
     fixture
         .wait_for_finding(Cause::BrokerRefused, Some(1))
         .await;
