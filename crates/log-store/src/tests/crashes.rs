@@ -4,16 +4,24 @@ use rand::RngExt;
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{FormatLevel, Generation};
 
+use super::FORMAT_LEVEL;
 use super::fixture::Fixture;
 use super::memory_file_system::Fault;
 use crate::block::BLOCK_SIZE;
 use crate::policy::Activity;
 use crate::{StoreError, Verification};
 
-/// Repeats a workload with the fault at each index, and calls `check` after the failure. It runs
-/// at the latest format level, at level 1, and with an upgrade halfway.
+/// Repeats a workload with the fault at each index, and calls `check` after the failure. The store
+/// takes the tested format level at its first step and, if that is an upgrade, in another run halfway.
 fn inject_at_every_index(create_fault: fn(u64) -> Fault, check: impl Fn(&mut Fixture)) {
-    for (seed, upgrade_step) in (0..2).flat_map(|seed| [0, 20, 40].map(|step| (seed, step))) {
+    let upgrade_steps: &[_] = if FORMAT_LEVEL > FormatLevel::POSITIONAL {
+        &[0, 20]
+    } else {
+        &[0]
+    };
+    for (seed, upgrade_step) in
+        (0..2).flat_map(|seed| upgrade_steps.iter().map(move |&step| (seed, step)))
+    {
         for index in 0.. {
             println!(
                 "seed {seed}, upgrade at {upgrade_step}, fault {:?}",
@@ -25,7 +33,7 @@ fn inject_at_every_index(create_fault: fn(u64) -> Fault, check: impl Fn(&mut Fix
             let result = fixture.restart_store().and_then(|()| {
                 (0..40).try_for_each(|step| {
                     if step == upgrade_step {
-                        fixture.raise_format_level(FormatLevel::LATEST);
+                        fixture.raise_format_level(FORMAT_LEVEL);
                     }
                     fixture.run_steps(1)
                 })

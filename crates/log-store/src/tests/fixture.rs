@@ -68,7 +68,7 @@ impl Fixture {
                 ..Limits::new(0, NodeId(1))
             },
             has_background_thread: false,
-            format_level: FormatLevel::LATEST,
+            format_level: super::FORMAT_LEVEL,
             random: StdRng::seed_from_u64(seed),
             model: Model::default(),
             attempted_model: Model::default(),

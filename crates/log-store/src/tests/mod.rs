@@ -7,9 +7,15 @@ mod crashes;
 mod decoders;
 mod erasure;
 mod fixture;
+mod level_1;
 mod manifests;
 mod memory_file_system;
 mod model;
 mod space;
 mod unreadable_blocks;
 mod verification;
+
+use walbroker_core::FormatLevel;
+
+/// That of a new [`fixture::Fixture`].
+const FORMAT_LEVEL: FormatLevel = FormatLevel::LATEST;
