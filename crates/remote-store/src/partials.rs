@@ -29,6 +29,8 @@ pub struct PartialSegments<'a> {
     segment_size: SegmentSize,
     /// Whether other nodes must confirm each object that is read, as for a segment.
     needs_confirmation: bool,
+    /// The committed bytes that are being archived, and their start.
+    own_bytes: Option<(Lsn, &'a Bytes)>,
 }
 
 impl RemoteStore {
@@ -43,6 +45,7 @@ impl RemoteStore {
             timeline,
             segment_size,
             needs_confirmation: false,
+            own_bytes: None,
         }
     }
 }
@@ -67,7 +70,12 @@ impl PartialSegments<'_> {
         data: Bytes,
         mode: ArchiveMode,
     ) -> Result<ArchiveOutcome, StoreError> {
-        let outcome = partial_segments::archive_range(self, start_lsn, data, mode).await?;
+        let partials = PartialSegments {
+            own_bytes: Some((start_lsn, &data)),
+            ..*self
+        };
+        let outcome =
+            partial_segments::archive_range(&partials, start_lsn, data.clone(), mode).await?;
         if mode != ArchiveMode::Create {
             self.sync_directory().await?;
         }
@@ -104,6 +112,22 @@ impl PartialSegments<'_> {
         self.store.sync_directory_entries(&key).await
     }
 
+    /// If the own bytes contain `object`, a later read that finds them needs no peer's confirmation.
+    /// That round trip would delay each upload, comparison and fetch of offloaded bytes.
+    async fn record_own_content(&self, object: &Range<Lsn>) {
+        if let Some((start_lsn, data)) = self.own_bytes
+            && start_lsn <= object.start
+            && object.end - start_lsn <= data.len() as u64
+        {
+            let offsets = (object.start - start_lsn) as usize..(object.end - start_lsn) as usize;
+            let content = data.slice(offsets);
+            let checksum = run_blocking(move || xxh3_64(&content)).await;
+            let key = format_partial_key(self.timeline, object);
+            let confirmation = self.store.get_segment_confirmation();
+            confirmation.record_known_content(key, checksum);
+        }
+    }
+
     async fn read_partial(&self, read: PartialRead) -> Result<Bytes, StoreError> {
         let PartialRead { object, range } = read;
         let offsets = range.start - object.start..range.end - object.start;
@@ -111,7 +135,7 @@ impl PartialSegments<'_> {
         let end_offset = compute_encoded_bytes(object.end - object.start);
         let read = self.store.read_payload(&key, offsets, Some(end_offset));
         if !self.needs_confirmation {
-            return read.await;
+            return tokio::join!(read, self.record_own_content(&object)).0;
         }
         let (data, digest) = tokio::try_join!(
             read,
@@ -199,8 +223,9 @@ impl PartialStore for PartialSegments<'_> {
         let pending_uploads = self.store.get_pending_uploads();
         let duration = self.store.get_max_write_duration(data.len() as u64);
         pending_uploads.extend_deadline(self.timeline, duration);
-        self.put_partial(range, data)
-            .await
+        let put = self.put_partial(range.clone(), data);
+        tokio::join!(put, self.record_own_content(&range))
+            .0
             .inspect_err(|_| pending_uploads.extend_deadline(self.timeline, MAX_PUT_DELAY))
     }
 
@@ -210,5 +235,39 @@ impl PartialStore for PartialSegments<'_> {
             .iter()
             .map(|range| format_partial_key(self.timeline, range));
         self.store.delete_objects(keys.collect()).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StoreSettings;
+
+    #[tokio::test]
+    async fn only_a_content_that_equals_the_own_bytes_is_read_without_a_confirmation() {
+        let directory = tempfile::tempdir().unwrap();
+        let settings = StoreSettings::from_directory(directory.path());
+        let stores = [(); 3].map(|()| {
+            let store = RemoteStore::open(&settings).unwrap();
+            store.require_segment_confirmation(Box::new(|object| {
+                Box::pin(async { Err(StoreError::Unverified { key: object.key }) })
+            }));
+            store
+        });
+        let [creator, equal, different] = stores
+            .each_ref()
+            .map(|store| store.get_partials(TimelineId::from(1), SegmentSize::default()));
+        let (data, range) = (Bytes::from_static(b"abcd"), Lsn(1)..Lsn(3));
+        creator.store_range(Lsn(0), data.clone()).await.unwrap();
+        assert_eq!(creator.read_range(range.clone()).await.unwrap(), "bc");
+
+        assert!(equal.read_range(range.clone()).await.is_err());
+        equal.store_range(Lsn(0), data).await.unwrap();
+        assert_eq!(equal.read_range(range.clone()).await.unwrap(), "bc");
+
+        let result = different.store_range(Lsn(0), "abcx".into()).await;
+        assert!(matches!(result, Err(StoreError::Mismatch { .. })));
+        let result = different.read_range(range).await;
+        assert!(matches!(result, Err(StoreError::Unverified { .. })));
     }
 }

@@ -30,6 +30,13 @@ impl SegmentConfirmation {
         let confirmation = async { confirm_segment(object).await };
         confirmed.get_or_insert_async(&key, confirmation).await
     }
+
+    /// Exempts a content that this process has compared with its own committed bytes.
+    pub(crate) fn record_known_content(&self, key: String, checksum: u64) {
+        if let Some((_, confirmed)) = self.0.get() {
+            confirmed.insert((key, checksum), ());
+        }
+    }
 }
 
 impl RemoteStore {
