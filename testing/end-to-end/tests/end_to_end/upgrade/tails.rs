@@ -49,9 +49,11 @@ async fn verify_replica(client: &Client, node: NodeId, logs: &[Log]) {
     }
 }
 
+/// Omits the staging files of killed nodes, which are no objects and are removed much later.
 fn count_bytes(directory: &Path) -> u64 {
     let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
     let files = entries
+        .filter(|entry| !entry.file_name().to_string_lossy().contains('#'))
         .filter_map(|entry| entry.metadata().ok())
         .filter(|metadata| metadata.is_file());
     files.map(|metadata| metadata.len()).sum()
