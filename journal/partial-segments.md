@@ -91,8 +91,11 @@ So disk pressure stores under half of the bytes on average, but needs several ti
 
 That has a cost when processors are scarce. At a load average of 90 to 230, three of six runs failed with `late_commit` on one to four timelines, and no record was lost. In the one that
 was traced, a replica was lagging when a peer lost power, and had not caught up 5 s after the peer's return. 0.5.0 passed its three runs in that table, and failed one on all 140 timelines at 280.
-The likely cause is that each read of offloaded bytes needs a listing, and for each object a second GET and a peer's confirmation. Omitting the confirmation for uploads was not tried,
-because it keeps the bytes of a changed copy of the store out of a segment.
+In that trace, the peers' confirmation of each object took about three quarters of a read of offloaded bytes. Omitting it was rejected, because it keeps the bytes of a changed
+copy of the store out of a segment. Instead a node remembers the checksum of each object that its own bytes contain, and such a content needs no peer.
+
+With a raised scheduling priority, three runs with that change and one without all passed, with an upload lag of 2.1 to 2.5 s against 2.6 s, and 664 to 732 GETs a second
+against 789. So the failures need starved processors, and the change is not shown to prevent them.
 
 **`scenarios/suspensions.toml`**, one run of about 6,070 suspensions at 100 a second on three nodes, less a run without archival:
 
