@@ -242,3 +242,54 @@ impl RemoteStore {
         INDEX_ENVELOPE.decode_value(key, &read_range(offset..end_offset).await?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use walbroker_catalog::{CatalogScope, Change, NodeRegistration};
+    use walbroker_core::Generation;
+    use walbroker_core::progress::NodeRole;
+
+    use super::*;
+    use crate::blocks::encode_blocks;
+    use crate::keys::format_batch_key;
+    use crate::{CatalogClient, StoreSettings, initialize_cluster};
+
+    #[tokio::test]
+    async fn tail_object_is_not_deleted_from_a_store_that_has_lost_a_catalog_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(&directory)).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let client = CatalogClient::open(store.clone(), CatalogScope::All, None).await;
+        let (client, node) = (client.unwrap(), NodeId(1));
+        let registration = Change::RegisterNode(NodeRegistration {
+            id: node,
+            role: NodeRole::LogNode,
+            rack: "rack".to_owned(),
+            address: "node:1".to_owned(),
+        });
+        for change in [registration, Change::AdvanceGeneration(node)] {
+            client.commit_unconditionally(vec![change]).await.unwrap();
+        }
+        let tail = TailId {
+            generation: Generation(1),
+            boot_count: 0,
+            sequence: 1,
+        };
+        let (catalog, key) = (client.get_catalog(), format_tail_key(node, tail));
+        let object = Bytes::from(encode_blocks(&key, b"data"));
+        store.create_object(&key, object).await.unwrap();
+        let [tail_path, batch_path] =
+            [key, format_batch_key(catalog.get_version())].map(|key| directory.path().join(key));
+        let batch = std::fs::read(&batch_path).unwrap();
+        let delete_tails = || store.delete_converted_tails(&catalog, node, TailExtents::default());
+
+        std::fs::remove_file(&batch_path).unwrap();
+        let result = delete_tails().await;
+        assert!(matches!(result, Err(StoreError::WrongStore { .. })));
+        assert!(tail_path.exists());
+
+        std::fs::write(&batch_path, batch).unwrap();
+        assert!(delete_tails().await.unwrap());
+        assert!(!tail_path.exists());
+    }
+}

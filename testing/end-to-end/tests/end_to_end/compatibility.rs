@@ -19,7 +19,9 @@ use walbroker_local_cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_page_core::{PAGE_SIZE, Record};
 use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError, StoreSettings};
 
-use crate::support::{TIMEOUT, TestCluster, create_timelines, expect_success, wait_until};
+use crate::support::{
+    TIMEOUT, TestCluster, collect_output, create_timelines, expect_success, wait_until,
+};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const LOG_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -140,8 +142,12 @@ fn list_archives_with_tails() -> Vec<PathBuf> {
 
 async fn start_and_verify(mut cluster: TestCluster) {
     cluster.start_nodes().await.unwrap();
-    let client = cluster.connect_client().await;
     cluster.run_command(&["store", "verify"]).await;
+    verify_timelines(&cluster).await;
+}
+
+async fn verify_timelines(cluster: &TestCluster) {
+    let client = cluster.connect_client().await;
     for spec in client.get_catalog_client().get_catalog().iter_timelines() {
         verify_timeline(&client, &cluster.get_settings().directory, spec.id).await;
     }
@@ -161,7 +167,14 @@ async fn tail_objects_of_every_release_become_partial_segments_that_an_older_dis
             &["-xzf", archive.to_str().unwrap(), "data/log-node-1"],
         )
         .await;
-        start_and_verify(cluster).await;
+        cluster.start_nodes().await.unwrap();
+        verify_timelines(&cluster).await;
+        // The command reports a deleted object until the node has dropped its reference.
+        wait_until("the store is verified", async || {
+            let command = cluster.build_command(&["store", "verify"]);
+            collect_output(command, b"").await.status.success()
+        })
+        .await;
     }
 }
 

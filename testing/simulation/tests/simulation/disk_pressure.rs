@@ -103,26 +103,30 @@ fn cleanup_of_failed_offloads_spares_the_successful_one() {
 
 #[test]
 fn offload_that_lands_after_a_restart_is_deleted() {
-    let mut simulation = start_small_disks(1500);
-    simulation.add_fault(Fault::Store(
-        MEMBERS[0],
-        StoreFault::Latency(Duration::from_secs(10)),
-    ));
+    let (mut simulation, node) = (start_small_disks(1500), MEMBERS[0]);
+    let latency = StoreFault::Latency(Duration::from_secs(10));
+    simulation.add_fault(Fault::Store(node, latency));
+    // Otherwise the node's listing finds an object of a peer, and it sends no PUT.
+    for peer in [MEMBERS[1], MEMBERS[2]] {
+        simulation.add_fault(Fault::Store(peer, StoreFault::Refusal));
+    }
     simulation.commit_bytes(900);
-    simulation.run_seconds(3);
-    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
-    simulation.begin_move(MEMBERS[0]);
-    simulation.wait_until(5, |simulation| {
-        simulation
-            .get_spec(TIMELINE)
-            .membership
-            .replacement
-            .is_none()
+    simulation.wait_until(30, |simulation| {
+        simulation.get_count("partial_put.Archive") == 1
     });
-    assert!(simulation.lose_disk(MEMBERS[0], DiskLoss::Wipe));
+    simulation.stop_node(node, Shutdown::Crash);
+    simulation.set_disk_budget(1 << 30);
+    simulation.begin_move(node);
     simulation.heal_fleet();
-    simulation.run_seconds(10);
     simulation.commit_bytes(SEGMENT_BYTES - 900);
+    simulation.wait_until(9, |simulation| {
+        simulation.get_stored_lsn(TIMELINE).0 == SEGMENT_BYTES
+    });
+    assert_eq!(simulation.get_count("partial.Create"), 0);
+    simulation.wait_until(10, |simulation| simulation.get_count("partial.Create") == 1);
+    assert_eq!(simulation.get_spec(TIMELINE).membership.replacement, None);
+    assert!(simulation.lose_disk(node, DiskLoss::Wipe));
+    simulation.heal_fleet();
     simulation.check_convergence();
     assert_eq!(simulation.list_partials(TIMELINE), []);
 }

@@ -329,7 +329,8 @@ fn merge_survives_a_power_loss_after_its_put_or_its_delete() {
 #[test]
 fn restored_replica_survives_a_late_delete_of_its_objects() {
     // Each request of the node's sweep takes 5 s, and its DELETE lands after the node has stopped.
-    for restore_seconds in [7, 17, 27, 32, 37, 42] {
+    let mut late_delete_count = 0;
+    for restore_seconds in [7, 12, 17, 22, 27, 32, 37, 42] {
         for has_store_outage in [false, true] {
             let (mut simulation, node) = (create_fragments(), MEMBERS[0]);
             simulation.snapshot_disk(node);
@@ -339,14 +340,23 @@ fn restored_replica_survives_a_late_delete_of_its_objects() {
             ));
             simulation.run_seconds(restore_seconds);
             assert!(simulation.lose_disk(node, DiskLoss::Restore));
+            // No other DELETE lands while the peers' store fails.
+            simulation.impair_member_uploads(StoreFault::Refusal);
+            simulation.run_for(Duration::from_millis(100));
+            let delete_count = simulation.get_count("partial.Delete");
+            simulation.start_node(node);
+            simulation.run_seconds(5);
+            late_delete_count += simulation.get_count("partial.Delete") - delete_count;
             simulation.heal_fleet();
             if has_store_outage {
                 simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
             }
             simulation.run_seconds(10);
+            simulation.restart_node(node, Shutdown::PowerLoss);
             simulation.check_recovery();
             assert_eq!(read_bytes(&mut simulation, node, 0..640).len(), 640);
             expect_merge(simulation);
         }
     }
+    assert!(late_delete_count > 0);
 }
