@@ -76,13 +76,14 @@ impl World {
     pub(crate) fn check_application(&mut self, process: ProcessId, batch: &Batch) {
         self.paths
             .extend((batch.version > batch.base_version.next()).then_some("skipped"));
-        let stored = self.stores[ORIGINAL_STORE].get(&batch.version.0);
-        let is_snapshot =
-            self.paths.contains("snapshot") || batch.version > batch.base_version.next();
+        // A snapshot, or a fold of pending batches, is applied as the difference of two versions.
+        let is_difference = || {
+            let [base, catalog] =
+                [batch.base_version, batch.version].map(|version| self.build_catalog(version.0));
+            *batch == catalog.compute_batch(&base)
+        };
         assert!(
-            self.is_stored(batch)
-                || is_snapshot && stored.is_some_and(|stored| stored.batch.id == batch.id)
-                || !self.is_checked(process.index),
+            self.is_stored(batch) || !self.is_checked(process.index) || is_difference(),
             "an applied batch is not in the store: version {} in process {}",
             batch.version,
             process.index

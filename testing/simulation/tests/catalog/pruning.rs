@@ -79,10 +79,15 @@ impl World {
 
     pub(crate) fn load_snapshot(&mut self) -> Arc<Catalog> {
         self.paths.insert("snapshot");
-        let stored = self.stores[ORIGINAL_STORE].range(..=self.pruning.snapshot_version);
+        self.build_catalog(self.pruning.snapshot_version).into()
+    }
+
+    /// Returns the original store's catalog at `version`.
+    pub(crate) fn build_catalog(&self, version: u64) -> Catalog {
+        let stored = self.stores[ORIGINAL_STORE].range(..=version);
         let batches = Vec::from_iter(stored.map(|(_, stored)| Batch::clone(&stored.batch)));
         let mut catalog = Catalog::new(batches[0].cluster);
         catalog.apply_batches(&batches).unwrap();
-        catalog.into()
+        catalog
     }
 }

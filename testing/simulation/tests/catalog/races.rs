@@ -43,6 +43,7 @@ fn busy_committer_leaves_a_version_to_another_committer() {
         let id = propose_creation(&mut world, 3);
         let competing_ids = run_load(&mut world, 30);
         assert!(world.checker.answered_ids.contains(&id), "seed {seed}");
+        assert!(world.paths.contains("lost_race"), "seed {seed}");
         let head = world.processes[3].chain.get_head();
         assert!(head.get_timeline(id.into()).is_some());
         run_load(&mut world, 15);

@@ -260,7 +260,8 @@ async fn rebooted_fleet_shares_commits_without_its_first_committer_and_then_rare
             let records = fixture.store.take_records();
             let polls = records
                 .iter()
-                .filter(|record| record.key.starts_with("catalog/batches/"));
+                .filter(|record| record.key.starts_with("catalog/"))
+                .filter(|record| !record.key.starts_with("catalog/identity/"));
             polls.count() < 19 && records.iter().all(|record| record.caller != "client")
         },
     )
