@@ -78,7 +78,7 @@ pub enum RequestBody {
     /// An administrator declares that nothing above this LSN was committed. Answered like `GetState`.
     ResetObservedCommit(Lsn),
     /// Like `ResetObservedCommit`. The store holds the whole log below this LSN, so an unverified
-    /// replica with a shorter log resumes there. The term is above every one that the lost disks had.
+    /// replica with a shorter or empty log resumes there. The term is above every one that the lost disks had.
     ResumeFromStore(crate::TermStart),
     /// A removed node has committed bytes up to this LSN that the log lacks. Answered like `GetState`.
     ReportLoss(Lsn),

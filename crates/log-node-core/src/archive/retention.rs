@@ -145,7 +145,9 @@ impl Replica {
     /// fences the earlier writers, and consumers accept no term below one that they have seen.
     pub(crate) fn resume_from_store(&mut self, context: &mut Context, start: TermStart) {
         let TermStart { term, lsn } = start;
-        if !self.is_verified() && self.acceptor.end_lsn < lsn {
+        let end_lsn = self.acceptor.end_lsn;
+        let is_empty = end_lsn == lsn && lsn == self.spec.start_lsn;
+        if !self.is_verified() && (end_lsn < lsn || is_empty) {
             self.update_acceptor(context, |acceptor| {
                 if term > acceptor.promise.term && !term.is_sealed() {
                     acceptor.raise_promises(term, TermPromise { term, writer: None });

@@ -3,7 +3,7 @@
 use walbroker_catalog::Change;
 use walbroker_catalog::testing::register_log_node;
 use walbroker_core::protocol::{Alarm, Fetched, ReplicaState, RequestBody};
-use walbroker_core::{Lsn, MembershipVersion, NodeId, Replacement, TimelineId};
+use walbroker_core::{Lsn, MembershipVersion, NodeId, Replacement, Term, TermStart, TimelineId};
 
 use super::fixture::*;
 
@@ -89,6 +89,23 @@ fn loss_of_every_disk_stops_each_timeline_until_its_own_repair() {
     for node in NODES {
         let state = cluster.fetch_state(node, TIMELINE);
         assert_eq!((state.progress.is_verified, state.alarm), (true, None));
+    }
+}
+
+#[test]
+fn resumption_of_an_empty_log_raises_the_term_of_every_replica() {
+    let mut cluster = start_with_lost_disks(1);
+    let start = TermStart {
+        term: Term(1000),
+        lsn: Lsn(0),
+    };
+    let session = cluster.open_client(NODES[1]);
+    cluster.send_request(session, RequestBody::ResumeFromStore(start));
+    cluster.run_millis(3000);
+    for node in NODES {
+        let state = cluster.fetch_state(node, TIMELINE);
+        assert_eq!((state.progress.is_verified, state.alarm), (true, None));
+        assert_eq!(state.writer_promise.term, start.term);
     }
 }
 

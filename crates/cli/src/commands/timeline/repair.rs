@@ -294,9 +294,12 @@ impl Repairer {
             term: Term(UNIX_EPOCH.elapsed()?.as_secs()),
             lsn: end_lsn,
         };
+        // Even without a byte to resume after, a writer may still hold a term that the disks have lost.
+        let needs_new_term =
+            end_lsn > log.end_lsn || (log.may_skip_stored_bytes && end_lsn == spec.start_lsn);
         // During the first pass, an unverified replica can learn the LSN again from a later one.
         for node in [spec.membership; 2].iter().flat_map(Membership::iter_nodes) {
-            let result = if end_lsn > log.end_lsn {
+            let result = if needs_new_term {
                 reader.resume_from_store(node, spec.id, start).await
             } else {
                 reader.reset_observed_commit(node, spec.id, end_lsn).await
@@ -308,8 +311,10 @@ impl Repairer {
                 "log node {node} keeps witnessed_lsn {}: stop the timeline's writers, and repeat the repair",
                 state.witnessed_lsn
             );
+            let is_resumed = state.progress.flush_lsn >= end_lsn
+                && (state.progress.is_verified || state.opened_term > Term(0));
             ensure!(
-                end_lsn == log.end_lsn || state.progress.flush_lsn >= end_lsn,
+                !needs_new_term || is_resumed,
                 "log node {node} does not resume at LSN {end_lsn}: upgrade it, and repeat the repair"
             );
         }
