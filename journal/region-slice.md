@@ -45,3 +45,9 @@ No append failed, and only expectations were violated.
 - The median commit of 12 ms was a surprise. The likely cause is that the nodes were still storing the 667,000 new replicas, at 20,000 a second and in
   steps of 10 ms. `2b7981da` changed that, and has not been measured on an idle machine.
 - Peak memory of a log node was 1.5 GiB, against a bound of 768 MiB. It includes the final read-back, which wakes every replica.
+
+## An unexplained failure
+
+At a load average of 250, `small/return-without-store.toml` once kept its commits waiting from 27.3 s until the killed rack returned. The returning node
+logged two returns from an exclusion within half a second, and had been away for just over `LOCAL_EXCLUSION_TIMEOUT`. I suspected a race with the
+exclusion without the store. Thirteen further runs passed, with absences from 14 to 17 s. The cause is not known.
