@@ -43,8 +43,30 @@ No append failed, and only expectations were violated.
 - `probed_timelines` is a count over all timelines. With 10,000 idle ones it probes half of the active ones instead of 3%, which explains the page
   servers' cores. The next comparison must scale it.
 - The median commit of 12 ms was a surprise. The likely cause is that the nodes were still storing the 667,000 new replicas, at 20,000 a second and in
-  steps of 10 ms. `2b7981da` changed that, and has not been measured on an idle machine.
+  steps of 10 ms. `2b7981da` changed that, and the median below confirms it.
 - Peak memory of a log node was 1.5 GiB, against a bound of 768 MiB. It includes the final read-back, which wakes every replica.
+
+## The whole scenario
+
+The same machine type and method, with `e06b5e5a`. The second and third columns replace the pause by a power loss of 3 s at 20 s, in a run of 36 s.
+
+| | Unchanged, 100 s | Power loss | Power loss, `723afedb` |
+|---|---|---|---|
+| Stall p99, ms | 77.8, 24.4, 52.7 | 27.0, 56.6, 37.9 | 87.6, 96.8, 97.3 |
+| Stall maximum, ms | 117, 72, 54 | 32, 64, 54 | 122, 125, 132 |
+| Calm stall p99, ms | 4.7, 5.9, 9.2 | | |
+| Commit p99 in the fault, ms | 35.1, 30.1, 47.6 | 215, 186, 158 | 983, 639, 373 |
+| Commit p50, ms | 2.3, 2.6, 2.5 | 2.8, 3.0, 2.9 | 14.5, 15.9, 14.7 |
+| Commit p99, ms | 7.5, 7.8, 9.1 | 25, 7.7, 23 | 30, 39, 35 |
+| Wake-up p99, ms; in the fault | 17, 18, 23; 83, 81, 81 | 50, 17, 51; 131, 163, 130 | 71, 81, 80; 264, 322, 338 |
+| Source changes | 23,000 to 25,000 | 23,000 to 28,000 | 22,000 to 26,000 |
+| Catch-up, s | 6.7, 5.7, 6.9 | 6.2, 6.6, 6.2 | 8.2, 7.4, 7.2 |
+| Disk bytes per byte: written; read | 2.16; 1.17 | 2.29; 1.19 | 2.37; 1.42 |
+| Cores of log nodes; of page servers | 3.2 to 3.3; 2.0 to 2.1 | 3.3 to 3.5; 1.7 | 4.1; 1.6 to 1.8 |
+| Peak MiB of a log node; of a page server | 640 to 656; 2,550 to 2,680 | 604 to 620; 1,440 | 1,604; 1,440 |
+
+**The shortened runs had misled me.** I wrote "under 30 ms" into the README after them, and the whole scenario misses that in two runs of three. I do not know whether
+the longer fault, the older fleet or the later commits make the difference, nor whether the stall falls at the fault's start or at the zone's return. The series would show that.
 
 ## An unexplained failure
 
