@@ -37,3 +37,9 @@ A key that is revoked at the handshake gets no such check, so that the server ca
 - `tonic` could no longer terminate TLS, because it keeps its first configuration. With our own acceptor it adds only the outer connection
   information to a request, and the first run panicked on every call.
 - A node whose certificate expires now loses its broker session, so its own finding never arrives. The broker takes it from the other nodes' probes.
+
+## Narrower roles
+
+A reader reaches timelines only through a gateway. A read-only session with the log nodes was the alternative: it needs a new session role in their
+authorization, and would let `restore-wal` use that certificate. It was left out for time. The catalog service now lists the identities that may change it,
+instead of those that may not, so that a new role starts without that right.
