@@ -182,6 +182,30 @@ async fn loss_of_every_disk_stops_every_timeline_and_a_bulk_repair_keeps_the_sto
 }
 
 #[tokio::test]
+async fn repair_of_a_timeline_without_stored_bytes_fences_its_earlier_writer() {
+    let mut cluster = create_cluster().await;
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    let timeline = create_log(&client, ConsumerSpec::NONE, 16 << 10, 0).await;
+    let earlier_client = cluster.connect_client().await;
+    let earlier_writer = earlier_client.open_writer(timeline).await.unwrap();
+    replace_all_disks(&mut cluster).await;
+    wait_for_lost_logs(&client, &[timeline]).await;
+    cluster
+        .run_command(&["timeline", "repair", "--all-empty", "--accept-loss"])
+        .await;
+
+    let writer = client.open_writer(timeline).await.unwrap();
+    assert!(writer.get_term() > earlier_writer.get_term());
+    let result = earlier_writer.append("earlier").await;
+    assert!(
+        matches!(result, Err(walbroker_client::ClientError::Fenced { .. })),
+        "{result:?}"
+    );
+    assert_eq!(writer.append("later").await.unwrap(), Lsn(5));
+}
+
+#[tokio::test]
 async fn repair_of_a_timeline_without_stored_bytes_repeats_no_term() {
     let mut cluster = create_cluster().await;
     cluster.start_nodes().await.unwrap();
