@@ -9,7 +9,7 @@ use walbroker_core::{
 
 use super::{
     AdmissionChange, Batch, Catalog, CatalogError, CatalogScope, ConsumerSpec, Expiry,
-    FollowerChange, HoldChange, NodeRegistration, NodeSpec, NodeState, RetentionPolicy,
+    FollowerChange, Fork, HoldChange, NodeRegistration, NodeSpec, NodeState, RetentionPolicy,
     RetentionScope, ShardSpec, TimelineLink, TimelineSpec,
 };
 
@@ -48,6 +48,8 @@ pub enum Change {
     ChangeFollowers(FollowerChange),
     /// Adds a timeline, usually one from [`Catalog::place_timelines`].
     CreateTimeline(TimelineSpec),
+    /// Makes a timeline a branch, in the version that creates it. See [`Catalog::plan_branch`].
+    ForkTimeline(Fork),
     /// Replaces a timeline that has no successor with a tombstone. Repeating it changes nothing.
     DeleteTimeline(TimelineId),
     /// Like [`Self::DeleteTimeline`], even if the timeline has a successor.
@@ -161,9 +163,12 @@ impl Catalog {
     ) -> Result<Self, CatalogError> {
         let mut next = self.clone();
         next.version = self.version.next();
-        changes
-            .into_iter()
-            .try_for_each(|change| next.apply_change(change))?;
+        changes.into_iter().try_for_each(|change| match change {
+            Change::ForkTimeline(fork) if self.get_timeline(fork.timeline).is_some() => {
+                Err(CatalogError::DuplicateTimeline(fork.timeline))
+            }
+            change => next.apply_change(change),
+        })?;
         Ok(next)
     }
 
@@ -180,6 +185,7 @@ impl Catalog {
             Change::AssignShard { shard, owner } => self.assign_shard(shard, owner),
             Change::ChangeFollowers(change) => self.change_followers(change),
             Change::CreateTimeline(spec) => self.create_timeline(spec),
+            Change::ForkTimeline(fork) => self.fork_timeline(fork),
             Change::LinkTimeline { timeline, link } => self.link_timeline(timeline, link),
             Change::SetConsumer { timeline, node } => self.set_consumer(timeline, node),
             Change::ChangeHold { timeline, change } => self.change_hold(timeline, change),
@@ -197,9 +203,11 @@ impl Catalog {
             }
             Change::DeletePredecessor(timeline) => {
                 if !self.is_deleted(timeline) {
-                    let is_postgres = self.require_timeline(timeline)?.is_postgres();
+                    let spec = self.require_timeline(timeline)?;
+                    let start_lsn = self.get_archive_start_lsn(&spec);
                     self.put_tombstone(timeline, None);
-                    if is_postgres {
+                    self.release_pins(&spec, start_lsn);
+                    if spec.is_postgres() {
                         self.update_lineage_gaps(timeline);
                     }
                 }

@@ -77,6 +77,20 @@ pub enum CatalogError {
     HoldBeforeStart { lsn: Lsn, start_lsn: Lsn },
     #[error("timeline {0} already has {MAX_HOLD_COUNT} holds, which is the limit")]
     TooManyHolds(TimelineId),
+    #[error("the fork LSN {lsn} is below the parent's first readable LSN, {start_lsn}")]
+    ForkBeforeStart { lsn: Lsn, start_lsn: Lsn },
+    #[error(
+        "branch {0} must be new, with its parent's tenant and segment_size, and with the start of the fork's segment as start_lsn"
+    )]
+    InvalidFork(TimelineId),
+    #[error(
+        "timeline {0} holds PostgreSQL's WAL, and cannot be branched: recover a base backup to that point, and run `walbroker postgres init` for the new server"
+    )]
+    PostgresBranch(TimelineId),
+    #[error("id {0} has the format of a PostgreSQL timeline, so a branch cannot have it")]
+    PostgresBranchId(TimelineId),
+    #[error("a branch cannot have a page server, which would lack the parent's pages")]
+    PageServerBranch,
     #[error("invalid max_age: expected at least one second")]
     ZeroMaxAge,
     #[error(

@@ -26,6 +26,7 @@
 mod admission;
 mod archive;
 mod batch;
+mod branches;
 pub mod chain;
 mod change;
 mod change_order;
@@ -61,6 +62,7 @@ mod view;
 pub use admission::{Admission, AdmissionChange};
 pub use archive::{ARCHIVE_BLOCK_ID_COUNT, Archival, MAX_TOMBSTONE_COUNT, TombstoneArchive};
 pub use batch::{Batch, BatchError};
+pub use branches::{Branch, Fork, RetainedLog};
 pub use change::{Change, SHARDS_PER_PAGE_SERVER};
 pub use change_order::CatalogEntry;
 pub use databases::{DatabaseServer, DatabaseSpec, check_database_name};

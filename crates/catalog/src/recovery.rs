@@ -99,7 +99,9 @@ impl Catalog {
                 next.tables.links.entry(timeline).or_insert(link);
             }
         }
+        next.merge_branches([self, known]);
         next.merge_retention(self, known);
+        next.rebuild_pins();
         next.merge_holds([self, known]);
         next.merge_databases([self, known]);
         next.resume_incomplete_removals();

@@ -72,7 +72,7 @@ pub struct TimelineSpec {
     pub id: TimelineId,
     pub tenant: TenantId,
     pub segment_size: SegmentSize,
-    /// The first LSN of the log: a segment boundary.
+    /// The first LSN that the timeline's own writers append: a segment boundary, or the fork of a branch.
     pub start_lsn: Lsn,
     pub membership: Membership,
     /// The holder of upload lease epoch 1.

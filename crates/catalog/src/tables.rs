@@ -9,7 +9,10 @@ use walbroker_core::{
     CatalogVersion, Generation, Lsn, NodeId, ShardId, TenantId, TimelineId, define_message,
 };
 
-use super::{Admission, Catalog, DatabaseSpec, HoldSet, RetentionPolicy, TimelineLink};
+use super::branches::PinKey;
+use super::{
+    Admission, Branch, Catalog, DatabaseSpec, HoldSet, RetainedLog, RetentionPolicy, TimelineLink,
+};
 
 /// The new value of each changed key, or `None` for a removed key.
 pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
@@ -66,6 +69,10 @@ define_tables! {
     databases: TimelineId => DatabaseSpec = 15,
     /// The index of `databases`.
     database_names: String => TimelineId = 16,
+    /// The live branches, and the deleted ones that are in `retained_logs`.
+    branches: TimelineId => Branch = 17,
+    pins: PinKey => Lsn = 18,
+    retained_logs: TimelineId => RetainedLog = 19,
 }
 
 impl Catalog {
@@ -125,6 +132,9 @@ impl Tables {
             cluster_policy: source.cluster_policy.clone(),
             tenant_policies,
             timeline_policies: std::mem::take(&mut self.timeline_policies),
+            branches: std::mem::take(&mut self.branches),
+            pins: std::mem::take(&mut self.pins),
+            retained_logs: OrdMap::new(),
             node_versions: OrdMap::new(),
             shard_versions: OrdMap::new(),
         };
@@ -140,11 +150,16 @@ impl Tables {
         copy_entry(&mut self.archive_starts, &source.archive_starts, timeline);
         let timeline_policies = &source.timeline_policies;
         copy_entry(&mut self.timeline_policies, timeline_policies, timeline);
+        self.copy_branch(source, timeline);
     }
 
     /// Returns the timelines whose entries differ from `previous`.
     pub(super) fn list_changed_timelines(&self, previous: &Self) -> Vec<TimelineId> {
+        let pins = list_changed_keys(&previous.pins, &self.pins);
+        let mut sources = Vec::from_iter(pins.into_iter().map(|(source, _)| source));
+        sources.dedup();
         [
+            sources,
             list_changed_keys(&previous.links, &self.links),
             list_changed_keys(&previous.consumer_versions, &self.consumer_versions),
             list_changed_keys(&previous.holds, &self.holds),
@@ -158,7 +173,7 @@ impl Tables {
 
 impl TableChanges {
     /// Returns whether a plan for the fleet may rest on a changed entry. None rests on a hold, a
-    /// database or retention.
+    /// database, a branch or retention.
     pub(super) fn has_fleet_change(&self) -> bool {
         Self {
             holds: Vec::new(),
@@ -168,6 +183,9 @@ impl TableChanges {
             cluster_policy: Vec::new(),
             tenant_policies: Vec::new(),
             timeline_policies: Vec::new(),
+            branches: Vec::new(),
+            pins: Vec::new(),
+            retained_logs: Vec::new(),
             ..self.clone()
         } != Self::default()
     }

@@ -29,6 +29,13 @@ pub fn create_timelines(
     catalog.apply_changes(specs.into_iter().map(Change::CreateTimeline))
 }
 
+/// Creates a branch without a consumer.
+pub fn create_branch(catalog: &mut Catalog, fork: Fork) -> Result<(), CatalogError> {
+    let (request, change) = catalog.plan_branch(fork, Some(ConsumerSpec::NONE))?;
+    let spec = catalog.place_timelines(&[request])?[0];
+    catalog.apply_changes([Change::CreateTimeline(spec), change])
+}
+
 /// Log node N is in rack N modulo `rack_count`. Node ids start at 0, and timeline ids at 1.
 pub fn build_catalog(
     log_node_count: u32,

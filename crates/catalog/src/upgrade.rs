@@ -30,6 +30,7 @@ impl Change {
             | Self::RaiseFormatLevel { .. } => FormatLevel::POSITIONAL,
             Self::ChangeHold { .. }
             | Self::PutDatabase(_)
+            | Self::ForkTimeline(_)
             | Self::ExpireLog(_)
             | Self::SetRetentionPolicy { .. } => FormatLevel::TAGGED,
         }

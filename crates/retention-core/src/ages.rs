@@ -182,7 +182,7 @@ pub struct AgeCheck {
     /// The caller completes it.
     pub search: SegmentSearch,
     age: Duration,
-    /// Whether segments wait for the consumer or a hold, whose progress causes no event.
+    /// Whether segments wait for the consumer, a hold or a branch, whose progress causes no event.
     is_blocked: bool,
 }
 
@@ -208,10 +208,7 @@ impl AgeCheck {
             spec,
             search: SegmentSearch::new(segments, unix_seconds.saturating_sub(age.as_secs())),
             age,
-            is_blocked: matches!(
-                limit,
-                Some(ExpiryLimit::Consumer | ExpiryLimit::Hold { .. })
-            ),
+            is_blocked: limit.is_some_and(|limit| limit != ExpiryLimit::LastSegment),
         }
     }
 

@@ -88,6 +88,8 @@ pub enum ExpiryLimit {
     Consumer,
     /// A hold of the timeline, or of a PostgreSQL timeline that it continues.
     Hold { timeline: TimelineId, name: String },
+    /// A branch that reads the log. If it is deleted, its own branches do.
+    Branch(TimelineId),
 }
 
 impl fmt::Display for ExpiryLimit {
@@ -101,15 +103,25 @@ impl fmt::Display for ExpiryLimit {
                     "hold {name} of timeline {timeline} keeps the rest"
                 )
             }
+            Self::Branch(timeline) => {
+                write!(formatter, "branch {timeline} or its branches need the rest")
+            }
         }
     }
 }
 
 impl Catalog {
-    /// Returns the first LSN of `spec` that has not expired.
+    /// Returns the first readable LSN of `spec`. That of a branch can lie below its `start_lsn`.
     pub fn get_archive_start_lsn(&self, spec: &TimelineSpec) -> Lsn {
-        let lsn = self.tables.archive_starts.get(&spec.id);
-        lsn.copied().unwrap_or(spec.start_lsn)
+        let lsn = self.tables.archive_starts.get(&spec.id).copied();
+        lsn.or_else(|| Some(self.get_branch(spec.id)?.first_lsn))
+            .unwrap_or(spec.start_lsn)
+    }
+
+    /// Returns the first segment of `spec` that has not expired, and that is not an ancestor's object.
+    pub fn get_first_own_segment(&self, spec: &TimelineSpec) -> SegmentIndex {
+        let first_written = spec.segment_size.get_index(spec.start_lsn);
+        self.get_first_segment(spec).max(first_written)
     }
 
     /// Returns the first segment of `spec` that has not expired.
@@ -177,7 +189,10 @@ impl Catalog {
     ) -> (Expiry, Option<ExpiryLimit>) {
         // The last segment shows a repair where the log ends, even if every disk is lost.
         let last_segment_lsn = Lsn(progress.uploaded_lsn.0.saturating_sub(1));
-        let released_lsn = spec.get_released_lsn(progress.page_durable_lsn, progress.uploaded_lsn);
+        // Until it reports a byte above the fork, a branch's consumer may still read inherited ones.
+        let durable_lsn = Some(progress.page_durable_lsn).filter(|&lsn| lsn > spec.start_lsn);
+        let released_lsn =
+            spec.get_released_lsn(durable_lsn.unwrap_or_default(), progress.uploaded_lsn);
         let limits = [
             (last_segment_lsn, ExpiryLimit::LastSegment),
             (released_lsn, ExpiryLimit::Consumer),
@@ -202,6 +217,7 @@ impl Catalog {
     /// Returns the lowest LSN that an entry of the catalog needs. Every kind of entry that pins log
     /// belongs here, and must refuse to pin an LSN below [`Self::get_archive_start_lsn`].
     fn find_catalog_limit(&self, spec: &TimelineSpec) -> Option<(Lsn, ExpiryLimit)> {
+        let pin = self.find_lowest_pin(spec.id);
         // The recovery of a base backup reads all later timelines of its lineage.
         let get_predecessor = |&timeline: &TimelineId| Some(self.get_link(timeline)?.predecessor);
         std::iter::successors(Some(spec.id), get_predecessor)
@@ -216,6 +232,7 @@ impl Catalog {
                     (lsn, ExpiryLimit::Hold { timeline, name })
                 })
             })
+            .chain(pin.map(|(lsn, branch)| (lsn, ExpiryLimit::Branch(branch))))
             .min_by_key(|(lsn, _)| *lsn)
     }
 
@@ -235,8 +252,10 @@ impl Catalog {
         let limit = self.find_catalog_limit(&spec);
         let lsn = limit.map_or(expiry.lsn, |(lsn, _)| lsn.min(expiry.lsn));
         let lsn = spec.segment_size.round_down(lsn);
-        if lsn > self.get_archive_start_lsn(&spec) {
+        let previous_lsn = self.get_archive_start_lsn(&spec);
+        if lsn > previous_lsn {
             self.tables.archive_starts.insert(expiry.timeline, lsn);
+            self.release_pins(&spec, previous_lsn);
         }
     }
 
