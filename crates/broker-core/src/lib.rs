@@ -22,8 +22,9 @@ pub use client::{ClientState, Updates};
 pub use messages::{BrokerMessage, ClientMessage, Participant, ProtocolError, Registration};
 #[cfg(feature = "router")]
 pub use router::{
-    LagRanking, LagScan, Publication, Router, RouterSettings, RouterStatistics, SessionError,
-    SessionId,
+    CommitHistory, CommitSnapshot, LagScan, Metric, Metrics, Publication, RankedTenant,
+    RankedTimeline, Rankings, Router, RouterSettings, RouterStatistics, SessionError, SessionId,
+    is_released,
 };
 pub use rows::{MAX_HANDLE_COUNT, MAX_PUBLISHER_COUNT, Rows};
 pub use walbroker_core::progress::{LagMetric, NodeView, ReportView, Reporter, TimelineView};

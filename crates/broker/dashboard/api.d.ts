@@ -1,6 +1,7 @@
 /** The JSON form of the query responses in broker.proto and of `walbroker-health`, as far as the page uses them. */
 
-export type Metric = "retained" | "upload_lag" | "delivery_lag";
+export type LagMetric = "retained" | "upload_lag" | "delivery_lag";
+export type Metric = LagMetric | "write_rate";
 
 /** A value above 2^53 is parsed as a bigint, so that it is shown exactly. */
 export type Uint64 = number | bigint;
@@ -43,6 +44,7 @@ export interface TimelineHealth extends Diagnosis {
   replicas: { node: number; state: HealthState; cause: string | null }[];
   term: Uint64 | null;
   is_sealed: boolean;
+  is_idle: boolean;
   trim_lsn: Uint64 | null;
   upload_lease: { epoch: Uint64; holder: number | null } | null;
   stream_epoch: { claim: Uint64; counter: Uint64 } | null;
@@ -72,15 +74,30 @@ export interface Report {
   };
 }
 
-export interface Timeline {
-  timeline: string;
-  reports: Report[];
-  retained_bytes: Uint64;
-  upload_lag_bytes: Uint64;
-  delivery_lag_bytes: Uint64;
+export interface Metrics extends Record<`${LagMetric}_bytes`, Uint64> {
+  write_bytes_per_second: Uint64 | null;
 }
 
-export interface Rankings extends Record<Metric, { total_bytes: Uint64; timelines: Timeline[] }> {
+export interface Timeline extends Metrics {
+  timeline: string;
+  tenant: number | null;
+  reports: Report[];
+}
+
+export interface Tenant extends Metrics {
+  tenant: number;
+  timeline_count: number;
+}
+
+export interface Ranking {
+  total_bytes: Uint64;
+  timelines: Timeline[];
+  tenants: Tenant[];
+}
+
+export interface Rankings extends Record<LagMetric, Ranking> {
+  /** Absent for the first 2 s. */
+  write_rate: Ranking | null;
   timeline_count: number;
   incomplete_count: number;
   has_all_log_nodes: boolean;

@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tonic::{Code, Status};
 use walbroker_broker_core::{
-    ClientMessage, Participant, Publication, Router, RouterSettings, SessionError, SessionId,
+    ClientMessage, CommitHistory, Participant, Publication, Router, RouterSettings, SessionError,
+    SessionId,
 };
 use walbroker_client::internal::Clock;
 use walbroker_core::{Instant, TenantId};
@@ -32,6 +33,7 @@ pub struct Broker {
     session_id_mask: u64,
     pub(crate) scan_permits: Arc<Semaphore>,
     pub(crate) pauses: Arc<Mutex<PauseDetector>>,
+    pub(crate) commit_history: Arc<Mutex<CommitHistory>>,
 }
 
 impl Broker {
@@ -44,6 +46,7 @@ impl Broker {
             session_id_mask: rand::random(),
             scan_permits: Arc::new(Semaphore::new(crate::queries::MAX_CONCURRENT_SCANS)),
             pauses: Arc::default(),
+            commit_history: Arc::default(),
         };
         (broker.clone(), RoutingTask::new(broker, receiver))
     }

@@ -13,7 +13,9 @@ use axum::{Json, Router};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
-use walbroker_health::FleetHealth;
+use walbroker_broker_core::is_released;
+use walbroker_core::{ClusterId, TimelineId};
+use walbroker_health::{Cause, Diagnosis, FleetHealth};
 use walbroker_proto::v1::{GetFleetRequest, ListWorstTimelinesRequest, TimelineProgress};
 
 use crate::health::HealthService;
@@ -63,6 +65,10 @@ pub(crate) fn create_routes(service: HealthService, is_public: bool) -> Router {
         .route(
             "/patch.js",
             serve_script(include_str!("../dashboard/static/patch.js")),
+        )
+        .route(
+            "/ranking.js",
+            serve_script(include_str!("../dashboard/static/ranking.js")),
         )
         .route(
             "/timeline.js",
@@ -145,28 +151,55 @@ async fn get_rankings(
         let request = ListWorstTimelinesRequest {
             cluster: cluster.to_string(),
             limit: RANKING_LIMIT,
+            include_tenants: true,
+            include_write_rates: true,
         };
         let view = service.list_worst_timelines(&request).await?;
         let fleet = service.get_recent_health(cluster).await;
-        let rankings = [&view.retained, &view.upload_lag, &view.delivery_lag];
+        let rankings = [
+            &view.retained,
+            &view.upload_lag,
+            &view.delivery_lag,
+            &view.write_rate,
+        ];
         let entries = rankings
             .into_iter()
             .flatten()
             .flat_map(|ranking| &ranking.timelines);
-        // Some replicas of a ranked timeline may hibernate already.
-        let views = try_join_all(entries.map(async |entry| {
+        let diagnoses = try_join_all(entries.map(async |entry| {
             let timeline = parse_id(&entry.timeline, "timeline")?;
-            service.broker.query_timeline(cluster, timeline, None).await
+            let diagnosis =
+                diagnose_entry(&service, cluster, &fleet, timeline, view.has_all_log_nodes);
+            Ok::<_, Status>((timeline, diagnosis.await?))
         }));
-        let mut health = BTreeMap::new();
-        for view in views.await? {
-            // Only a replica can tell which node's report is missing.
-            let result = service.diagnose_timeline(cluster, &fleet, &view, view.is_incomplete());
-            health.insert(view.timeline, result.diagnosis);
-        }
+        let health = BTreeMap::from_iter(diagnoses.await?);
         Ok(WithHealth { view, health })
     };
     convert_result(query.await)
+}
+
+async fn diagnose_entry(
+    service: &HealthService,
+    cluster: ClusterId,
+    fleet: &FleetHealth,
+    timeline: TimelineId,
+    has_all_log_nodes: bool,
+) -> Result<Diagnosis, Status> {
+    let broker = &service.broker;
+    let view =
+        broker.access_router(|router, now| router.get_timeline(now, cluster, timeline, None));
+    // The missing publishers hibernate. A query would make them report, and so keep the timeline ranked.
+    if has_all_log_nodes && is_released(&view) {
+        let health = service.diagnose_timeline(cluster, fleet, &view, false);
+        let findings = health.diagnosis.findings.into_iter();
+        return Ok(findings
+            .filter(|it| !it.has_cause(Cause::IncompleteView))
+            .collect());
+    }
+    let view = broker.query_timeline(cluster, timeline, None).await?;
+    // Only a replica can tell which node's report is missing.
+    let health = service.diagnose_timeline(cluster, fleet, &view, view.is_incomplete());
+    Ok(health.diagnosis)
 }
 
 async fn get_timeline(

@@ -141,7 +141,11 @@ impl FleetMetrics {
         let mut values = [("delivery", 0, 0), ("upload", 0, 0), ("trim", 0, 0)];
         let mut is_known = false;
         for cluster in clusters {
-            let request = ListWorstTimelinesRequest { cluster, limit: 1 };
+            let request = ListWorstTimelinesRequest {
+                cluster,
+                limit: 1,
+                ..Default::default()
+            };
             let scan = service.list_worst_timelines(&request).await?;
             is_known |= scan.has_all_log_nodes;
             let rankings = [scan.delivery_lag, scan.upload_lag, scan.retained];

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use tonic::Status;
 use walbroker_broker_core::{
-    ClientState, LagMetric, LagRanking, LagScan, Participant, TimelineView,
+    ClientState, CommitSnapshot, LagMetric, LagScan, Metric, Metrics, Participant, RankedTenant,
+    RankedTimeline, TimelineView,
 };
 use walbroker_core::{ClusterId, Instant, TenantId, TimelineId};
 use walbroker_proto::v1::list_worst_timelines_response::Ranking;
 use walbroker_proto::v1::{
     BrokerCounters, GetFleetRequest, GetFleetResponse, GetTimelineRequest,
-    ListWorstTimelinesRequest, ListWorstTimelinesResponse, TimelineProgress,
+    ListWorstTimelinesRequest, ListWorstTimelinesResponse, TenantProgress, TimelineProgress,
 };
 
 use crate::Broker;
@@ -153,13 +154,24 @@ impl Broker {
         })?;
         let mut scan = LagScan::new(cluster, limit as usize);
         scan.has_all_log_nodes = has_all_log_nodes;
+        if request.include_tenants {
+            scan.rankings.include_tenants();
+        }
+        if request.include_write_rates {
+            let now = self.clock.now();
+            scan.snapshot = Some(CommitSnapshot::new(cluster, now));
+            scan.baseline = self.commit_history.lock().find_baseline(cluster, now);
+        }
         self.complete_scan(&mut scan).await;
-        let build_ranking =
-            |metric| Some(self.build_ranking(cluster, metric, scan.get_ranking(metric)));
+        if let Some(snapshot) = scan.snapshot.take() {
+            self.commit_history.lock().add_snapshot(snapshot);
+        }
+        let build_ranking = |metric| self.build_ranking(cluster, metric, &scan);
         Ok(ListWorstTimelinesResponse {
-            retained: build_ranking(LagMetric::Retained),
-            upload_lag: build_ranking(LagMetric::Upload),
-            delivery_lag: build_ranking(LagMetric::Delivery),
+            retained: Some(build_ranking(Metric::Lag(LagMetric::Retained))),
+            upload_lag: Some(build_ranking(Metric::Lag(LagMetric::Upload))),
+            delivery_lag: Some(build_ranking(Metric::Lag(LagMetric::Delivery))),
+            write_rate: (scan.baseline.is_some()).then(|| build_ranking(Metric::WriteRate)),
             timeline_count: scan.timeline_count,
             incomplete_count: scan.incomplete_count,
             stale_count: scan.stale_count,
@@ -194,21 +206,45 @@ impl Broker {
         now < self.pauses.lock().get_resume_time(now) + REBUILD_PERIOD
     }
 
-    fn build_ranking(
-        &self,
-        cluster: ClusterId,
-        metric: LagMetric,
-        ranking: &LagRanking,
-    ) -> Ranking {
-        let mut views: Vec<_> = self.access_router(|router, now| {
-            (ranking.iter_timelines())
-                .map(|timeline| router.get_timeline(now, cluster, timeline, None))
+    fn build_ranking(&self, cluster: ClusterId, metric: Metric, scan: &LagScan) -> Ranking {
+        let mut entries: Vec<_> = self.access_router(|router, now| {
+            (scan.rankings.iter_timelines(metric))
+                .map(|entry| {
+                    (
+                        entry,
+                        router.get_timeline(now, cluster, entry.timeline, None),
+                    )
+                })
                 .collect()
         });
-        views.sort_by_cached_key(|view| (Reverse(view.get_lag_bytes(metric)), view.timeline));
+        entries.sort_by_cached_key(|(entry, view)| {
+            let value = match metric {
+                Metric::Lag(metric) => view.get_lag_bytes(metric),
+                Metric::WriteRate => entry.metrics.get_value(metric),
+            };
+            (Reverse(value), view.timeline)
+        });
+        let find_write_rate = |metrics: Metrics| {
+            (scan.baseline.is_some()).then(|| metrics.get_value(Metric::WriteRate))
+        };
+        let convert_timeline = |(entry, view): (RankedTimeline, TimelineView)| TimelineProgress {
+            tenant: entry.tenant.map(|tenant| tenant.0),
+            write_bytes_per_second: find_write_rate(entry.metrics),
+            ..view.into()
+        };
+        let convert_tenant = |entry: RankedTenant| TenantProgress {
+            tenant: entry.tenant.0,
+            timeline_count: entry.timeline_count,
+            retained_bytes: entry.metrics.get_value(Metric::Lag(LagMetric::Retained)),
+            upload_lag_bytes: entry.metrics.get_value(Metric::Lag(LagMetric::Upload)),
+            delivery_lag_bytes: entry.metrics.get_value(Metric::Lag(LagMetric::Delivery)),
+            write_bytes_per_second: find_write_rate(entry.metrics),
+        };
+        let tenants = scan.rankings.list_tenants(metric);
         Ranking {
-            total_bytes: ranking.total_bytes,
-            timelines: views.into_iter().map(Into::into).collect(),
+            total_bytes: scan.rankings.totals.get_value(metric),
+            timelines: entries.into_iter().map(convert_timeline).collect(),
+            tenants: tenants.into_iter().map(convert_tenant).collect(),
         }
     }
 }

@@ -133,6 +133,8 @@ pub struct ReplicaDetail {
     pub consumer_node: Option<NodeId>,
     pub stream_epoch: StreamEpoch,
     pub is_streaming: bool,
+    #[serde(default)]
+    pub is_hibernating: bool,
 }
 
 /// The nodes that should be running. A broker has no catalog, so it learns them from the nodes.

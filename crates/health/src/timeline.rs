@@ -42,6 +42,8 @@ pub struct ReplicaObservation {
     pub progress: Option<Progress>,
     /// The highest streaming lease, and whether the replica streams under it.
     pub stream: Option<(StreamEpoch, bool)>,
+    /// Only a broker knows it.
+    pub is_hibernating: bool,
     /// Whether the replica has refused to answer, because it is not admitted to quorums.
     pub is_excluded: bool,
     pub node_findings: Vec<Finding>,
@@ -89,6 +91,8 @@ pub struct TimelineHealth {
     pub replicas: Vec<ReplicaHealth>,
     pub term: Option<Term>,
     pub is_sealed: bool,
+    /// Whether two replicas hibernate, so that a page server needs no stream.
+    pub is_idle: bool,
     /// Replicas may discard the log below it.
     pub trim_lsn: Option<Lsn>,
     pub upload_lease: Option<LeasePromise>,
@@ -146,6 +150,7 @@ pub fn diagnose_timeline(observation: &TimelineObservation) -> TimelineHealth {
         let detail = "no consumer reports, and no node has described the timeline yet";
         findings.push(Finding::new(Cause::IncompleteView, detail));
     }
+    let hibernating_replicas = observation.replicas.values().filter(|it| it.is_hibernating);
     let activities = Activities::new(observation);
     let term = activities.iter_progress().map(|it| it.term).max();
     let (diagnosis, is_sealed) = (
@@ -158,6 +163,7 @@ pub fn diagnose_timeline(observation: &TimelineObservation) -> TimelineHealth {
         replicas,
         term,
         is_sealed,
+        is_idle: hibernating_replicas.count() > REPLICA_COUNT / 2,
         trim_lsn: activities.get_trim_lsn(),
         upload_lease: activities.get_upload_lease(),
         stream_epoch: activities.get_stream_epoch(),
@@ -284,6 +290,7 @@ impl TimelineObservation {
                     members.as_ref().unwrap_or(&reporting_nodes),
                 );
                 replica.stream = detail.map(|it| (it.stream_epoch, it.is_streaming));
+                replica.is_hibernating = detail.is_some_and(|it| it.is_hibernating);
             }
             let known_version = observation.spec.map(|spec| spec.membership.version);
             if let Some(detail) = detail

@@ -149,6 +149,7 @@ impl LogNode {
                 .get_consumer_node(spec.consumer),
             stream_epoch: streams.map(Streams::get_epoch).unwrap_or_default(),
             is_streaming: streams.is_some_and(Streams::is_leased),
+            is_hibernating: true,
         })
     }
 

@@ -129,6 +129,8 @@ impl From<TimelineView> for v1::TimelineProgress {
             delivery_lag_bytes: view.get_lag_bytes(LagMetric::Delivery),
             is_incomplete: view.is_incomplete(),
             is_stale: view.is_stale(),
+            tenant: None,
+            write_bytes_per_second: None,
         }
     }
 }

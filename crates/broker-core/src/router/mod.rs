@@ -3,11 +3,13 @@
 mod outbox;
 mod queries;
 mod quotas;
+mod rankings;
 mod refusals;
 mod session;
 mod table;
 mod unary;
 mod views;
+mod write_rates;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,12 +19,14 @@ use walbroker_core::timeouts::CLIENT_SILENCE_TIMEOUT;
 use walbroker_core::{ClusterId, Instant, TenantId};
 
 use self::quotas::{Quota, SessionClass};
+pub use self::rankings::{Metric, Metrics, RankedTenant, RankedTimeline, Rankings};
 use self::refusals::RecentRefusals;
 use self::session::{Cluster, Session};
 pub use self::session::{SessionError, SessionId};
 use self::table::RoutingTable;
 pub use self::unary::Publication;
-pub use self::views::{LagRanking, LagScan};
+pub use self::views::{LagScan, is_released};
+pub use self::write_rates::{CommitHistory, CommitSnapshot};
 use super::flow::Backlog;
 use super::rows::MAX_HANDLE_COUNT;
 use super::{BrokerMessage, ClientMessage, Participant, ProtocolError, Registration};

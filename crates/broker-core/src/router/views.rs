@@ -1,49 +1,23 @@
 //! Read-only views of a router, for operators.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use walbroker_core::progress::{LagMetric, NodeView, Report, ReportView, TimelineView};
+use walbroker_core::progress::{NodeView, Report, ReportView, TimelineView};
 use walbroker_core::timeouts::REPORT_STALE_TIMEOUT;
 use walbroker_core::{ClusterId, Instant, TenantId, TimelineId};
 use walbroker_health::QuorumCensus;
 
 use super::Router;
+use super::rankings::{Metrics, Rankings};
 use super::table::Topic;
-
-/// The sum and the highest values of one [`LagMetric`].
-#[derive(Clone, Debug, Default)]
-pub struct LagRanking {
-    pub total_bytes: u64,
-    worst: BinaryHeap<Reverse<(u64, TimelineId)>>,
-}
-
-impl LagRanking {
-    /// Iterates over the timelines with the highest values, in no particular order.
-    pub fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> {
-        self.worst.iter().map(|Reverse((_, timeline))| *timeline)
-    }
-
-    fn add_timeline(&mut self, timeline: TimelineId, byte_count: u64, limit: usize) {
-        self.total_bytes = self.total_bytes.saturating_add(byte_count);
-        let candidate = Reverse((byte_count, timeline));
-        if self.worst.len() < limit {
-            self.worst.push(candidate);
-        } else if let Some(mut lowest) = self.worst.peek_mut()
-            && candidate < *lowest
-        {
-            *lowest = candidate;
-        }
-    }
-}
+use super::write_rates::CommitSnapshot;
 
 /// A scan of one cluster's timelines that [`Router::advance_scan`] performs in steps, so that
 /// routing continues between them.
 #[derive(Clone, Debug, Default)]
 pub struct LagScan {
     cluster: ClusterId,
-    limit: usize,
     next_index: usize,
     pub timeline_count: u64,
     pub incomplete_count: u64,
@@ -53,8 +27,11 @@ pub struct LagScan {
     pub has_all_log_nodes: bool,
     /// If present, it is given every timeline.
     pub census: Option<QuorumCensus>,
-    /// Indexed by [`LagMetric`].
-    rankings: [LagRanking; 3],
+    pub rankings: Rankings,
+    /// If present, it is given every timeline.
+    pub snapshot: Option<CommitSnapshot>,
+    /// The write rates are those between it and `snapshot`, and zero without both.
+    pub baseline: Option<Arc<CommitSnapshot>>,
 }
 
 impl LagScan {
@@ -62,14 +39,9 @@ impl LagScan {
     pub fn new(cluster: ClusterId, limit: usize) -> Self {
         Self {
             cluster,
-            limit,
+            rankings: Rankings::new(limit),
             ..Self::default()
         }
-    }
-
-    /// Returns the result for `metric` over the timelines scanned so far.
-    pub fn get_ranking(&self, metric: LagMetric) -> &LagRanking {
-        &self.rankings[metric as usize]
     }
 }
 
@@ -142,9 +114,11 @@ impl Router {
         let indexes = scan.next_index..capacity.min(scan.next_index.saturating_add(step_size));
         scan.next_index = indexes.end;
         let mut view = TimelineView::default();
-        let topics = indexes.filter_map(|index| self.table.get_topic(scan.cluster, index));
-        self.table.prefetch_reports(topics.clone());
-        for topic in topics {
+        let find_topic = |index| Some((index, self.table.get_topic(scan.cluster, index)?));
+        let topics = indexes.filter_map(find_topic);
+        self.table
+            .prefetch_reports(topics.clone().map(|(_, topic)| topic));
+        for (index, topic) in topics {
             view.timeline = topic.timeline;
             view.reports.clear();
             view.reports
@@ -156,9 +130,14 @@ impl Router {
             if let Some(census) = &mut scan.census {
                 census.add_timeline(&view);
             }
-            for (ranking, metric) in scan.rankings.iter_mut().zip(LagMetric::ALL) {
-                ranking.add_timeline(topic.timeline, view.get_lag_bytes(metric), scan.limit);
-            }
+            let write_rate = scan.snapshot.as_mut().and_then(|snapshot| {
+                snapshot.add_timeline(index, &view);
+                snapshot.compute_write_rate(index, scan.baseline.as_deref()?)
+            });
+            let mut reports = self.table.iter_reports(topic, None);
+            let tenant = reports.find_map(|report| report.get_tenant());
+            let metrics = Metrics::new(&view, write_rate.unwrap_or_default());
+            scan.rankings.add_timeline(topic.timeline, tenant, metrics);
         }
         scan.next_index == capacity
     }
@@ -188,7 +167,7 @@ impl Router {
 }
 
 /// Returns whether no report of `view` has a byte that the consumer has yet to checkpoint.
-fn is_released(view: &TimelineView) -> bool {
+pub fn is_released(view: &TimelineView) -> bool {
     let mut positions = view.reports.iter().map(|view| view.report.progress);
     !view.needs_delivery()
         || positions.all(|progress| progress.flush_lsn <= progress.page_durable_lsn)

@@ -55,12 +55,12 @@ fn scan_ranks_the_timelines_of_one_cluster_by_each_metric() {
         (LagMetric::Upload, 1, 800),
         (LagMetric::Delivery, 2, 310),
     ] {
-        let ranking = scan.get_ranking(metric);
+        let (rankings, metric) = (&scan.rankings, Metric::Lag(metric));
         assert_eq!(
-            Vec::from_iter(ranking.iter_timelines()),
+            Vec::from_iter(rankings.iter_timelines(metric).map(|it| it.timeline)),
             [TimelineId::from(worst)]
         );
-        assert_eq!(ranking.total_bytes, total_bytes);
+        assert_eq!(rankings.totals.get_value(metric), total_bytes);
     }
 }
 
@@ -115,7 +115,73 @@ fn timeline_has_delivery_lag_only_while_it_has_a_consumer() {
         (network.clients[0].state).register_replica(2.into(), TenantId(0), consumer);
         network.run_millis(2000);
         let scan = scan_fleet(&network);
-        let lag_bytes = scan.get_ranking(LagMetric::Delivery).total_bytes;
+        let lag_bytes = scan
+            .rankings
+            .totals
+            .get_value(Metric::Lag(LagMetric::Delivery));
         assert_eq!((scan.incomplete_count, lag_bytes), expected);
     }
+}
+
+/// Publishes each timeline, given with its tenant and commit LSN, and scans `millis` later.
+fn scan_writes(
+    network: &mut Network,
+    history: &mut CommitHistory,
+    positions: &[(u128, u32, u64)],
+    millis: u64,
+) -> LagScan {
+    for &(timeline, tenant, lsn) in positions {
+        let progress = Progress {
+            is_verified: true,
+            ..create_progress(lsn)
+        };
+        let state = &mut network.clients[0].state;
+        state.register_timeline(timeline.into(), Some(TenantId(tenant)));
+        state.publish_batch(&[(timeline.into(), progress)]);
+    }
+    network.run_millis(millis);
+    let mut scan = LagScan::new(CLUSTER, 2);
+    scan.rankings.include_tenants();
+    scan.snapshot = Some(CommitSnapshot::new(CLUSTER, network.now));
+    scan.baseline = history.find_baseline(CLUSTER, network.now);
+    while !network.routers[0].advance_scan(network.now, &mut scan, 2) {}
+    history.add_snapshot(scan.snapshot.take().unwrap());
+    scan
+}
+
+#[test]
+fn scan_ranks_timelines_and_tenants_by_write_rate() {
+    let (mut network, mut history) = (Network::with_nodes(1, &[1]), CommitHistory::default());
+    let first = [(0, 7, 1 << 30), (1, 8, 100), (2, 8, 100), (3, 9, 100)];
+    assert!(
+        scan_writes(&mut network, &mut history, &first, 100)
+            .baseline
+            .is_none()
+    );
+    // The large timeline 4 has no earlier position, so all its bytes may be old.
+    let second = [(1, 8, 700), (2, 8, 900), (3, 9, 1100), (4, 6, 1 << 30)];
+    let rankings = scan_writes(&mut network, &mut history, &second, 2000).rankings;
+    let get_rate = |metrics: Metrics| metrics.get_value(Metric::WriteRate);
+    let timelines = rankings.iter_timelines(Metric::WriteRate);
+    let mut timelines = Vec::from_iter(timelines.map(|it| (get_rate(it.metrics), it.tenant)));
+    timelines.sort_unstable();
+    assert_eq!(
+        timelines,
+        [(400, Some(TenantId(8))), (500, Some(TenantId(9)))]
+    );
+    let tenants = rankings.list_tenants(Metric::WriteRate).into_iter();
+    assert_eq!(
+        Vec::from_iter(tenants.map(|it| (it.tenant.0, it.timeline_count, get_rate(it.metrics)))),
+        [(8, 2, 700), (9, 1, 500)]
+    );
+    assert_eq!(get_rate(rankings.totals), 1200);
+
+    let idle_scan = scan_writes(&mut network, &mut history, &[], 2000);
+    assert!(idle_scan.baseline.is_some());
+    assert_eq!(get_rate(idle_scan.rankings.totals), 0);
+    assert!(
+        scan_writes(&mut network, &mut history, &[], 16_000)
+            .baseline
+            .is_none()
+    );
 }

@@ -5,14 +5,16 @@
 import { createElement, formatAge, formatCount, getElement } from "./format.js";
 import { patchChildren } from "./patch.js";
 import { LagPlot } from "./plot.js";
+import { createRanking } from "./ranking.js";
 import { createPositions } from "./timeline.js";
-import { createProblems, createRacks, createRanking } from "./views.js";
+import { createProblems, createRacks } from "./views.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 const MAX_PRESS_MS = 3000;
 
 const cluster = new URLSearchParams(location.search).get("cluster") ?? "";
+const groupSelect = /** @type {HTMLSelectElement} */ (getElement("group"));
 const metricSelect = /** @type {HTMLSelectElement} */ (getElement("metric"));
 const timelineInput = /** @type {HTMLInputElement} */ (getElement("timeline-id"));
 const plots = [new LagPlot("delivery_lag"), new LagPlot("upload_lag"), new LagPlot("retained")];
@@ -124,14 +126,16 @@ function getSelectedTimeline() {
 /** @type {() => Promise<void>} */
 async function renderTimelines() {
   if (latestRankings) {
-    patchChildren(getElement("ranking"), [createRanking(latestRankings, getMetric())]);
-    defaultTimeline ??= latestRankings[getMetric()].timelines[0]?.timeline;
+    const timelineCount = latestFleet?.health.timeline_count ?? null;
+    patchChildren(getElement("ranking"), createRanking(latestRankings, getMetric(), groupSelect.value, timelineCount));
+    defaultTimeline ??= latestRankings[getMetric()]?.timelines[0]?.timeline;
   }
   const timeline = getSelectedTimeline();
   /** @type {Element[]} */
   let elements = [];
   try {
-    if (timeline) elements = createPositions(await fetchQuery("timeline", { timeline }));
+    if (timeline)
+      elements = createPositions(await fetchQuery("timeline", { timeline }), latestFleet?.health.nodes ?? []);
   } catch (error) {
     elements = [createElement("small", {}, describeError(error))];
     defaultTimeline = undefined;
@@ -168,6 +172,7 @@ async function refreshPage() {
   }
 }
 
+groupSelect.addEventListener("change", renderTimelines);
 metricSelect.addEventListener("change", () => {
   defaultTimeline = undefined;
   return renderTimelines();

@@ -1,4 +1,4 @@
-/** @import { Metric, Rankings } from "../api.js" */
+/** @import { LagMetric, Rankings } from "../api.js" */
 
 import { createElement, formatBytes, formatCount, getElement } from "./format.js";
 import { patchChildren } from "./patch.js";
@@ -9,14 +9,14 @@ const MAX_SPAN_MS = 600_000;
 /** Samples further apart are not joined, because the values between them are unknown. */
 const MAX_GAP_MS = 4000;
 
-/** A plot of one metric's sum over all timelines, since the page was opened. */
+/** A plot of one metric's sum over the active timelines, since the page was opened. */
 export class LagPlot {
   /** @type {{ time: number, bytes: number, isPartial: boolean }[]} */
   #samples = [];
   #container = createElement("div", {});
   #metric;
 
-  /** @param {Metric} metric */
+  /** @param {LagMetric} metric */
   constructor(metric) {
     this.#metric = metric;
     getElement(`plot-${metric}`).append(this.#container);

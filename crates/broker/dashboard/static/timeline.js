@@ -1,6 +1,6 @@
 /** Converts one timeline's query response to elements. */
 
-/** @import { Report, Timeline, TimelineHealth } from "../api.js" */
+/** @import { NodeHealth, Report, Timeline, TimelineHealth } from "../api.js" */
 
 import { createElement, formatCount } from "./format.js";
 import { createBadge, createBar, createFindings, createTable, LOG_NODE } from "./views.js";
@@ -66,14 +66,17 @@ function createLogRanges(reports) {
 }
 
 /** @type {(health: TimelineHealth) => Element} */
-function createFacts({ term, is_sealed, trim_lsn, upload_lease, stream_epoch, stream_source, blockers }) {
+function createFacts({ term, is_sealed, is_idle, trim_lsn, upload_lease, stream_epoch, stream_source, blockers }) {
   /** @type {(holder: number | null, epoch: string) => string} */
   const formatLease = (holder, epoch) => `${holder === null ? "no holder" : `log node ${holder}`}, epoch ${epoch}`;
   const entries = Object.entries({
     Term: is_sealed ? "sealed" : term?.toString(),
     "Trim point": trim_lsn === null ? null : `LSN ${formatCount(trim_lsn)}`,
     "Upload lease": upload_lease && formatLease(upload_lease.holder, `${upload_lease.epoch}`),
-    "Streaming lease": stream_epoch && formatLease(stream_source, `${stream_epoch.claim}.${stream_epoch.counter}`),
+    "Streaming lease":
+      is_idle && stream_source === null
+        ? "none while the timeline is idle"
+        : stream_epoch && formatLease(stream_source, `${stream_epoch.claim}.${stream_epoch.counter}`),
     Commits: blockers.commits,
     Trimming: blockers.trimming,
     Upload: blockers.upload,
@@ -82,13 +85,16 @@ function createFacts({ term, is_sealed, trim_lsn, upload_lease, stream_epoch, st
   return createElement("dl", { class: "facts" }, ...entries);
 }
 
-/** @type {(timeline: Timeline & { health: TimelineHealth }) => Element[]} */
-export function createPositions(timeline) {
+/** @type {(timeline: Timeline & { health: TimelineHealth }, nodes: NodeHealth[]) => Element[]} */
+export function createPositions(timeline, nodes) {
   const { reports, health } = timeline;
   const name = createElement("code", {}, timeline.timeline);
   return [
     createElement("p", { class: "heading" }, name, createBadge(health.state)),
-    ...createFindings(health.findings),
+    ...(health.is_idle
+      ? [createElement("small", { "data-key": "idle" }, "Idle: its replicas hibernate until the next request.")]
+      : []),
+    ...createFindings(health.findings, nodes),
     createFacts(health),
     createPositionTable(timeline),
     createLogRanges(reports),

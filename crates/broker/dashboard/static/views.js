@@ -1,15 +1,12 @@
 /** Converts the fleet's query responses to elements. It shows diagnoses, and makes none. */
 
-/** @import { Finding, FleetHealth, Metric, NodeHealth, Rankings, Report, Uint64 } from "../api.js" */
+/** @import { Finding, FleetHealth, LagMetric, NodeHealth, Report, Uint64 } from "../api.js" */
 
 import { createElement, formatBytes, formatCount } from "./format.js";
 
 /** The value of `ReporterRole`. */
 export const LOG_NODE = 1;
 const MAX_FINDINGS_PER_CAUSE = 5;
-
-/** @type {Record<Metric, string>} */
-const METRIC_NAMES = { retained: "Retained", upload_lag: "Upload lag", delivery_lag: "Delivery lag" };
 
 /**
  * Without such a report, a timeline's lag is unknown.
@@ -21,7 +18,7 @@ export function isCurrentReplica({ role, is_stale }) {
 
 /**
  * Without its consumer's current report, a timeline's delivery lag is measured from an older position.
- * @type {(metric: Metric, bytes: Uint64, entries: { reports: Report[] }[]) => string}
+ * @type {(metric: LagMetric, bytes: Uint64, entries: { reports: Report[] }[]) => string}
  */
 export function formatLag(metric, bytes, entries) {
   const isExact = entries.every(({ reports }) => reports.some(({ role, is_stale }) => role !== LOG_NODE && !is_stale));
@@ -57,11 +54,14 @@ function createNodeTile({ id, role, load, state, findings }) {
   return tile;
 }
 
-/** @type {(findings: Finding[]) => Element[]} */
-export function createFindings(findings) {
+/** @type {(findings: Finding[], nodes: NodeHealth[]) => Element[]} */
+export function createFindings(findings, nodes) {
+  const racks = new Map(nodes.map(({ id, rack }) => [id, rack]));
+  /** @type {(node: number) => string} */
+  const formatNode = (node) => (racks.get(node) ? `node ${node} (${racks.get(node)})` : `node ${node}`);
   return [...Map.groupBy(findings, (finding) => finding.cause)].map(([cause, group]) => {
     const lines = group
-      .map(({ node, detail }) => [node === null ? "" : `node ${node}`, detail].filter(Boolean).join(": "))
+      .map(({ node, detail }) => [node === null ? "" : formatNode(node), detail].filter(Boolean).join(": "))
       .filter(Boolean);
     const omittedCount = lines.splice(MAX_FINDINGS_PER_CAUSE).length;
     if (omittedCount) lines.push(`and ${omittedCount} more`);
@@ -78,11 +78,11 @@ export function createFindings(findings) {
 }
 
 /** @type {(health: FleetHealth) => Element[]} */
-export function createProblems({ findings, problem_timelines }) {
+export function createProblems({ findings, nodes, problem_timelines }) {
   const links = problem_timelines.map(createTimelineLink);
   const label = createElement("small", {}, "Affected timelines include");
   const list = links.length ? [createElement("p", { class: "links", "data-key": "links" }, label, ...links)] : [];
-  return [...createFindings(findings), ...list];
+  return [...createFindings(findings, nodes), ...list];
 }
 
 /**
@@ -122,27 +122,6 @@ export function createTable(headers, rows) {
 }
 
 /** @type {(timeline: string) => Element} */
-function createTimelineLink(timeline) {
+export function createTimelineLink(timeline) {
   return createElement("a", { href: `#${timeline}`, "data-key": timeline }, timeline);
-}
-
-/**
- * The ranked column comes first, and is the one that a narrow screen keeps.
- * @type {(rankings: Rankings, ranked: Metric) => Element}
- */
-export function createRanking(rankings, ranked) {
-  const metrics = /** @type {Metric[]} */ ([...new Set([ranked, ...Object.keys(METRIC_NAMES)])]);
-  return createTable(
-    ["Timeline", ...metrics.map((metric) => METRIC_NAMES[metric]), "Health"],
-    rankings[ranked].timelines.map((entry) => {
-      const { state, findings } = rankings.health[entry.timeline];
-      const isKnown = entry.reports.some(isCurrentReplica);
-      const values = metrics.map((metric) =>
-        isKnown ? formatLag(metric, entry[`${metric}_bytes`], [entry]) : "unknown",
-      );
-      // A lesser cause, such as `down`, is a node's and would be mistaken for the timeline's.
-      const badge = createBadge(state, state === "critical" ? findings[0].cause : null);
-      return [entry.timeline, createTimelineLink(entry.timeline), ...values, badge];
-    }),
-  );
 }

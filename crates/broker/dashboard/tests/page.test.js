@@ -1,36 +1,13 @@
-/** Drives the live page of a real cluster in Chromium. WALBROKER_TEST_BINARY names the binary. */
+/** The live page with active timelines, and with faults. */
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
-import { after, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
+import { cwd, runCommand, startCluster, waitUntilPassed } from "./fixture.js";
 
-const binary = process.env.WALBROKER_TEST_BINARY ?? "walbroker";
-const cwd = mkdtempSync(join(tmpdir(), "walbroker-browser-"));
-const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-});
-const supervisor = spawn(binary, ["cluster", "up", "--json"], { cwd, stdio: ["ignore", "pipe", "inherit"] });
-process.on("exit", () => supervisor.kill());
-after(async () => {
-  await browser.close();
-  supervisor.kill();
-  await once(supervisor, "exit");
-  rmSync(cwd, { recursive: true });
-});
-const [description] = await once(createInterface(supervisor.stdout), "line");
-/** @type {{ live_page: string, nodes: { name: string, pid: number }[] }} */
-const cluster = JSON.parse(description);
-
-/** @type {(...parameters: string[]) => string} */
-function runCommand(...parameters) {
-  return execFileSync(binary, parameters, { cwd, encoding: "utf8" }).trim();
-}
+// A timeline that hibernates leaves the rankings and has no stream. idle.test.js covers that.
+const { cluster, page } = await startCluster("--log-node-flag=--hibernation-delay=24h");
 
 /** @type {(name: string, signal: NodeJS.Signals) => void} */
 function signalNode(name, signal) {
@@ -43,9 +20,6 @@ const [smallTimeline, largeTimeline] = runCommand("timeline", "create", "--count
 runCommand("timeline", "append", smallTimeline, "x".repeat(1234));
 runCommand("timeline", "append", largeTimeline, "x".repeat(56789));
 
-const page = await browser.newPage();
-page.setDefaultTimeout(60_000);
-page.on("pageerror", (error) => assert.fail(error));
 await page.goto(cluster.live_page);
 
 test("shows the racks, the plots and the worst timeline", async () => {
@@ -108,15 +82,17 @@ function waitUntilInViewport(selector) {
 async function assertAgreement(cause) {
   const element = page.locator(`#problems [data-key="${cause}"]`);
   await element.waitFor();
-  /** @type {{ health: string, findings: import("../api.js").Finding[] }} */
-  const status = JSON.parse(runCommand("status", "--json"));
-  const finding = status.findings.find((candidate) => candidate.cause === cause);
-  assert.ok(finding);
-  const text = await element.innerText();
-  for (const part of [finding.state, finding.summary, finding.remedy.replaceAll("`", "")]) {
-    assert.ok(text.includes(part), `expected ${part} in ${text}`);
-  }
-  await page.locator(`#health[data-state="${status.health}"]`).waitFor();
+  await waitUntilPassed(async () => {
+    /** @type {{ health: string, findings: import("../api.js").Finding[] }} */
+    const status = JSON.parse(runCommand("status", "--json"));
+    const finding = status.findings.find((candidate) => candidate.cause === cause);
+    assert.ok(finding);
+    const text = await element.innerText();
+    for (const part of [finding.state, finding.summary, finding.remedy.replaceAll("`", "")]) {
+      assert.ok(text.includes(part), `expected ${part} in ${text}`);
+    }
+    assert.equal(await page.locator("#health").getAttribute("data-state"), status.health);
+  });
 }
 
 test("keeps focus, selected text and a click while the ranking changes", async () => {
@@ -144,10 +120,12 @@ test("keeps the ranking's order under a selection across rows", async () => {
     await route.fulfill({ json: rankings });
   });
   const links = page.locator("#ranking a");
+  await links.nth(2).waitFor();
   const timelines = await links.allTextContents();
   assert.equal(timelines.length, 3);
   await links.evaluateAll(([first, second]) => getSelection()?.setBaseAndExtent(first, 0, second, 1));
   isReversed = true;
+  await waitUntilPassed(async () => assert.deepEqual(await links.allTextContents(), timelines.toReversed()));
   await waitForRedraws();
   assert.deepEqual(await links.allTextContents(), timelines.toReversed());
   await page.unrouteAll({ behavior: "wait" });
@@ -166,28 +144,33 @@ test("marks the totals as partial while a timeline lacks reports", async () => {
       await route.fulfill({ json: { ...rankings, ...change } });
     });
     await page.locator("#plot-retained strong", { hasText: /^0 B$/ }).waitFor();
-    await waitForRedraws();
-    const notes = await page.locator(".plot .partial").allTextContents();
-    assert.deepEqual(notes, Array(3).fill("partial: reports are missing on 1 timeline"));
-    // The solid line ends above the axis, on which the dashed one continues.
-    assert.doesNotMatch((await page.locator("#plot-retained .line").getAttribute("d")) ?? "", /,1$/);
-    assert.match((await page.locator("#plot-retained .partial-line").getAttribute("d")) ?? "", /L[^,]*,1$/);
+    await waitUntilPassed(async () => {
+      const notes = await page.locator(".plot .partial").allTextContents();
+      assert.deepEqual(notes, Array(3).fill("partial: reports are missing on 1 timeline"));
+      // The solid line ends above the axis, on which the dashed one continues.
+      assert.doesNotMatch((await page.locator("#plot-retained .line").getAttribute("d")) ?? "", /,1$/);
+      assert.match((await page.locator("#plot-retained .partial-line").getAttribute("d")) ?? "", /L[^,]*,1$/);
+    });
     await page.unrouteAll({ behavior: "wait" });
     await page.locator("#plot-retained strong", { hasText: "KiB" }).waitFor();
   }
 });
 
 test("shows the cause lines, the trim point and the leases", async () => {
-  const status = JSON.parse(runCommand("timeline", "status", largeTimeline, "--json", "--node-timeout=30s"));
-  for (const [name, value] of [
-    ["Trim point", "LSN 0"],
-    ["Upload lease", `log node ${status.upload_lease.holder}, epoch 1`],
-    ["Streaming lease", `log node ${status.stream_source}, epoch`],
-    ["Commits", status.blockers.commits],
-    ["Trimming", status.blockers.trimming],
-  ]) {
-    await page.locator(`.facts dt:text-is("${name}") + dd`, { hasText: value }).waitFor();
-  }
+  await page.evaluate((timeline) => location.assign(`#${timeline}`), largeTimeline);
+  await waitUntilPassed(async () => {
+    const status = JSON.parse(runCommand("timeline", "status", largeTimeline, "--json", "--node-timeout=30s"));
+    const { upload_lease, stream_source, stream_epoch, blockers } = status;
+    for (const [name, value] of [
+      ["Trim point", "LSN 0"],
+      ["Upload lease", `log node ${upload_lease.holder}, epoch ${upload_lease.epoch}`],
+      ["Streaming lease", `log node ${stream_source}, epoch ${stream_epoch.claim}.${stream_epoch.counter}`],
+      ["Commits", blockers.commits],
+      ["Trimming", blockers.trimming],
+    ]) {
+      assert.equal(await page.locator(`.facts dt:text-is("${name}") + dd`).innerText(), value);
+    }
+  });
 });
 
 test("fits a narrow screen, and scrolls to a shared or clicked timeline", async () => {
@@ -207,6 +190,19 @@ test("fits a narrow screen, and scrolls to a shared or clicked timeline", async 
   }
 });
 
+test("keeps the node names in view while the positions scroll on a narrow screen", async () => {
+  const table = page.locator("#positions .table");
+  await page.locator("#positions tbody tr").nth(3).waitFor();
+  await table.scrollIntoViewIfNeeded();
+  const offset = await table.evaluate((element) => {
+    element.scrollTo(element.scrollWidth, 0);
+    return element.scrollLeft;
+  });
+  assert.ok(offset > 100);
+  await waitUntilInViewport("#positions tbody td:last-child");
+  await waitUntilInViewport("#positions tbody td:first-child");
+});
+
 test("keeps the stale notice in view while the broker is silent, and recovers after its restart", async () => {
   signalNode("broker-1", "SIGSTOP");
   await page.getByText("The view is stale").waitFor();
@@ -223,14 +219,14 @@ test("shows the age of a stale view, and no node as ok", async () => {
   await page.route("**/api/**", (route) => route.abort());
   await page.getByText("The view is stale").waitFor();
   const text = await page.locator("#warning").innerText();
-  assert.match(text, /^The view is stale, and \d+ s old: the broker gives no valid answer$/);
+  assert.match(text, /^The view is stale, and \d+ (s|min) old: the broker gives no valid answer$/);
   await page.waitForFunction((first) => document.querySelector("#warning")?.textContent !== first, text);
   assert.deepEqual((await page.locator("#summary dd").allTextContents()).slice(1), ["? of 3", "? of 1", "–"]);
   const readFilter = () => page.locator("main").evaluate((element) => getComputedStyle(element).filter);
   assert.equal(await readFilter(), "grayscale(1)");
   await page.unrouteAll({ behavior: "wait" });
   await page.locator("#summary dd", { hasText: "3 of 3" }).waitFor();
-  assert.equal(await readFilter(), "none");
+  await waitUntilPassed(async () => assert.equal(await readFilter(), "none"));
 });
 
 /** @type {(health: string) => Promise<unknown>} */
@@ -279,6 +275,9 @@ test("counts a node that stopped before the page was opened", async () => {
   await page.goto(`${cluster.live_page}#${largeTimeline}`);
   await page.locator("#summary dd", { hasText: "2 of 3" }).waitFor();
   await assertAgreement("down");
+  for (const section of ["#problems", "#positions"]) {
+    await page.locator(`${section} [data-key="down"]`, { hasText: "node 2 (rack-2)" }).waitFor();
+  }
   await page.locator('#positions > .heading [data-state="degraded"]').waitFor();
 });
 
@@ -293,6 +292,7 @@ test("shows a missing quorum, and no lag as known with every node down", async (
   signalNode("log-node-3", "SIGSTOP");
   await assertAgreement("no_contact");
   await page.locator("#summary dd", { hasText: "0 of 3" }).waitFor();
+  await page.locator(".plot strong", { hasText: "unknown" }).nth(2).waitFor();
   await waitForRedraws();
   assert.deepEqual(await page.locator(".plot strong").allTextContents(), ["unknown", "unknown", "unknown"]);
   assert.equal(await page.locator('#problems [data-key="down"]').count(), 0);

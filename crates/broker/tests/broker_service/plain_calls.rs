@@ -61,6 +61,7 @@ async fn plain_calls_and_sessions_share_reports() {
     let request = ListWorstTimelinesRequest {
         cluster: fleet.cluster,
         limit: 2,
+        ..Default::default()
     };
     let worst = stub
         .list_worst_timelines(request)

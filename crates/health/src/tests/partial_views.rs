@@ -173,6 +173,7 @@ fn silent_consumer_has_no_known_position() {
             consumer_node: Some(NodeId(1001)),
             stream_epoch: StreamEpoch::default(),
             is_streaming: true,
+            is_hibernating: false,
         }];
     });
     let description = diagnose_view(&state, &reports).blockers.streaming;

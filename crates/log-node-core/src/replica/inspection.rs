@@ -61,6 +61,7 @@ impl Replica {
             consumer_node: self.consumer_node,
             stream_epoch: self.streams.get_epoch(),
             is_streaming: self.streams.is_leased(),
+            is_hibernating: false,
         }
     }
 }

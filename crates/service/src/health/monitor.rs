@@ -170,6 +170,7 @@ impl HealthMonitor {
                 consumer_node: catalog.get_consumer_node(spec.consumer),
                 stream_epoch: Default::default(),
                 is_streaming: false,
+                is_hibernating: false,
             })
             .collect()
     }

@@ -73,7 +73,12 @@ impl Brokers {
         let mut interval = tokio::time::interval(QUERY_INTERVAL);
         while interval.tick().await + QUERY_INTERVAL / 2 < end {
             let (cluster, start) = (self.cluster.to_string(), Instant::now());
-            (client.list_worst_timelines(ListWorstTimelinesRequest { cluster, limit: 20 })).await?;
+            (client.list_worst_timelines(ListWorstTimelinesRequest {
+                cluster,
+                limit: 20,
+                ..Default::default()
+            }))
+            .await?;
             longest = longest.max(start.elapsed());
         }
         Ok(longest)

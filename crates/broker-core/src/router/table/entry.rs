@@ -76,6 +76,10 @@ impl EntryDetails {
         }
     }
 
+    pub(super) fn get_tenant(&self) -> Option<TenantId> {
+        self.has_tenant.then_some(self.tenant)
+    }
+
     /// Returns whether a reader that is restricted to `tenant` may see the report.
     pub(super) fn is_visible(&self, tenant: Option<TenantId>) -> bool {
         tenant.is_none_or(|tenant| self.has_tenant && self.tenant == tenant)

@@ -121,6 +121,12 @@ impl<'a> StoredReport<'a> {
         self.entry.get_version(self.details)
     }
 
+    /// Returns the timeline's tenant, which only a replica's report proves.
+    pub(super) fn get_tenant(&self) -> Option<TenantId> {
+        let tenant = self.details.get_tenant();
+        tenant.filter(|_| self.source.role == NodeRole::LogNode)
+    }
+
     pub(super) fn has_no_consumer(&self) -> bool {
         self.details.has_no_consumer && self.source.role == NodeRole::LogNode
     }
