@@ -19,6 +19,8 @@ mod postgres_databases;
 mod retention;
 #[cfg(feature = "harness")]
 mod scenario;
+#[cfg(feature = "harness")]
+mod share;
 mod status;
 mod store;
 mod store_adoption;

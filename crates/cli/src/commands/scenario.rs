@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow};
 use walbroker_harness::load::{WriterProcessSettings, run_writer};
 use walbroker_harness::runner::{self, EVIDENCE_DIRECTORY, RecordingStore, RunSettings};
 use walbroker_harness::scenario::{Scenario, apply_overrides, read_scenario_file};
-use walbroker_harness::store_service::{StoreLatency, StoreServiceSettings};
+use walbroker_harness::store_service::{StoreLatency, StoreServiceSettings, route_requests};
 use walbroker_proto::{Transport, TransportSettings};
 use walbroker_service::listen_for_shutdown;
 
@@ -25,6 +25,17 @@ pub(crate) enum Command {
     Collect(CollectArguments),
     /// Send this machine's audit files and clock samples to `scenario collect`
     Forward(ForwardArguments),
+    /// Present several `scenario store` services to this machine as one bucket
+    Route {
+        #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9000")]
+        listen: SocketAddr,
+        /// The services, in the same order on every machine
+        #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+        stores: Vec<String>,
+    },
+    /// Offer one machine's part of a load that needs several
+    #[command(subcommand)]
+    Share(Box<super::share::Command>),
     #[command(hide = true)]
     Writer(WriterProcessSettings),
 }
@@ -59,6 +70,9 @@ pub(crate) struct StoreArguments {
     /// Where to keep the objects
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: PathBuf,
+    /// The size of the objects to keep in memory instead [default: an eighth of the machine]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<bytesize::ByteSize>,
     /// Where to record the requests
     #[arg(long, value_name = "DIRECTORY")]
     evidence_directory: PathBuf,
@@ -122,6 +136,10 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
             )
             .await
         }),
+        Command::Route { listen, stores } => run_client(async {
+            route_requests(tokio::net::TcpListener::bind(listen).await?, stores).await
+        }),
+        Command::Share(command) => super::share::run_command(*command),
         Command::Writer(settings) => run_client(run_writer(settings)),
     }
 }
@@ -160,6 +178,7 @@ async fn serve_store(arguments: StoreArguments) -> anyhow::Result<()> {
     let settings = StoreServiceSettings {
         latency: arguments.latency,
         listen: arguments.listen,
+        memory_limit: arguments.memory_limit.map(|limit| limit.0),
         secret_access_key: std::env::var("AWS_SECRET_ACCESS_KEY")
             .context("AWS_SECRET_ACCESS_KEY is not set")?,
         ..StoreServiceSettings::new(arguments.data_directory)

@@ -9,6 +9,7 @@ mod loader;
 mod model;
 mod resources;
 mod saturation;
+mod share;
 mod summary;
 mod tally;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 
 use self::evidence::Evidence;
+pub use self::share::check_share;
 use self::tally::Tally;
 pub(crate) use self::timeline::is_converged;
 pub use self::violation::{ViolationKind, Violations};

@@ -78,8 +78,21 @@ impl<'a> LogModel<'a> {
         ))
     }
 
+    /// Returns the number and LSN of each of `pages` whose checksum differs from the model's.
+    pub(super) fn find_wrong_pages(&self, mut pages: Vec<(u32, Lsn, u32)>) -> Vec<(u32, Lsn)> {
+        pages.sort_unstable();
+        let groups = pages.chunk_by(|left, right| left.0 == right.0);
+        let checksums = groups.flat_map(|reads| {
+            self.compute_page_checksums(reads[0].0, reads.iter().map(|read| read.1))
+        });
+        (pages.iter().zip(checksums))
+            .filter(|(page, expected)| page.2 != *expected)
+            .map(|(page, _)| (page.0, page.1))
+            .collect()
+    }
+
     /// Returns the checksum of page `page_number` at each of `lsns`, which must be ascending.
-    pub(super) fn compute_page_checksums(
+    fn compute_page_checksums(
         &self,
         page_number: u32,
         lsns: impl Iterator<Item = Lsn>,

@@ -78,7 +78,8 @@ impl IndexMut<TimelineIndex> for TimelineStates<'_> {
 /// The timelines of one writer process.
 pub(super) struct Appender<'a> {
     pub(super) writer: RoutedWriter,
-    catalog: watch::Receiver<Arc<Catalog>>,
+    /// `None` if the writer looks timelines up.
+    catalog: Option<watch::Receiver<Arc<Catalog>>>,
     pub(super) history: HistoryWriter,
     /// Differs for each writer process of the run.
     seed: u64,
@@ -99,7 +100,7 @@ impl<'a> Appender<'a> {
         timelines: &[TimelineIndex],
         seed: u64,
         writer: RoutedWriter,
-        catalog: watch::Receiver<Arc<Catalog>>,
+        catalog: Option<watch::Receiver<Arc<Catalog>>>,
         history: HistoryWriter,
     ) -> Self {
         let mut positions = vec![u32::MAX; plan.timelines.len()];
@@ -199,7 +200,9 @@ impl<'a> Appender<'a> {
     fn start_election(&mut self, now: Micros, index: TimelineIndex) {
         // A gateway would call a timeline unknown whose creation is still in progress.
         let id = self.timelines[index].id;
-        let lookup = self.catalog.borrow().require_timeline(id).map(drop);
+        let lookup = (self.catalog.as_ref()).map_or(Ok(()), |catalog| {
+            catalog.borrow().require_timeline(id).map(drop)
+        });
         match lookup
             .map_err(Into::into)
             .and_then(|()| self.writer.open_timeline(id))

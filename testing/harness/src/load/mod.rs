@@ -10,6 +10,7 @@ mod records;
 
 pub(crate) use plan::{CHURN_STEP, mix_seed};
 pub use plan::{Plan, TimelineIndex, TimelinePlan};
+pub(crate) use probes::UNWRITTEN_PAGES;
 pub(crate) use process::{ControlDirectory, sleep_until};
 pub use process::{WriterProcessSettings, run_writer};
 pub(crate) use reads::{Readers, describe_bytes, describe_range};

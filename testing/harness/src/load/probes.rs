@@ -13,24 +13,31 @@ use crate::history::{HistoryWriter, Micros, Observation, Read};
 /// The shortest time between two probes of a timeline, which bounds the load of a busy one.
 const MIN_PROBE_INTERVAL: Micros = 50_000;
 
+/// A read of such a page waits only for delivery. After a false positive of a Bloom filter it also
+/// waits for the store, so a probe takes the first answer for two of them.
+pub(crate) const UNWRITTEN_PAGES: [u32; 2] = [u32::MAX - 1, u32::MAX];
+
 /// The probes of one writer process. A timeline has at most one in progress.
 #[derive(Default)]
 pub(super) struct Probes {
     /// When each sampled timeline may start its next probe.
     next_times: FxHashMap<TimelineIndex, Micros>,
+    /// Whether half of the timelines read [`UNWRITTEN_PAGES`], because no page server logs its deliveries.
+    measures_delivery: bool,
     /// Each yields its end time and its timeline.
     reads: JoinSet<(Micros, TimelineIndex, Read)>,
 }
 
 impl Probes {
     /// Samples `timelines` by hash, because their index correlates with their placement.
-    pub(super) fn new(plan: &Plan, timelines: &[TimelineIndex]) -> Self {
+    pub(super) fn new(plan: &Plan, timelines: &[TimelineIndex], measures_delivery: bool) -> Self {
         let sample = timelines.iter().filter(|&&index| {
             mix_seed(!plan.scenario.seed, index.into()) % (plan.timelines.len() as u64)
                 < plan.scenario.probed_timelines.into()
         });
         Self {
             next_times: sample.map(|&index| (index, 0)).collect(),
+            measures_delivery,
             reads: JoinSet::new(),
         }
     }
@@ -52,7 +59,17 @@ impl Probes {
         };
         *next_time = Micros::MAX;
         let readers = thread.readers.clone();
-        let read = async move { readers.read_page(id, 0, commit_lsn).await };
+        let measures_delivery = self.measures_delivery && id.high.is_multiple_of(2);
+        let read = async move {
+            let read_page = |page_number| readers.read_page(id, page_number, commit_lsn);
+            if !measures_delivery {
+                return read_page(0).await;
+            }
+            tokio::select! {
+                result = read_page(UNWRITTEN_PAGES[0]) => result,
+                result = read_page(UNWRITTEN_PAGES[1]) => result,
+            }
+        };
         self.reads
             .spawn_on(measure_read(now, index, read), &thread.runtime);
     }

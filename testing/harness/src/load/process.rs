@@ -56,6 +56,9 @@ pub struct WriterProcessSettings {
     /// The gateways through which it appends
     #[arg(id = "gateway_addresses", long = "gateways", value_delimiter = ',')]
     pub gateways: Vec<String>,
+    /// Look up each timeline instead of listing all, and measure delivery with probes
+    #[arg(long)]
+    pub is_share: bool,
     #[command(flatten)]
     pub client: ClientSettings,
 }
@@ -78,7 +81,15 @@ impl ControlDirectory<'_> {
         fs::rename(temporary_path, self.0.join("start"))
     }
 
-    fn read_start_time(&self) -> Option<Micros> {
+    /// Removes the files of an earlier run, if there are any.
+    pub(crate) fn remove_files(&self, writer_indexes: impl Iterator<Item = u32>) {
+        let paths = writer_indexes.map(|index| self.get_ready_path(index));
+        for path in paths.chain([self.0.join("start")]) {
+            fs::remove_file(path).ok();
+        }
+    }
+
+    pub(crate) fn read_start_time(&self) -> Option<Micros> {
         fs::read_to_string(self.0.join("start")).ok()?.parse().ok()
     }
 }
@@ -108,15 +119,21 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
         writer_index,
         process_number,
         gateways,
+        is_share,
         client: client_settings,
     } = settings;
     let manifest = Manifest::read_writer_file(&evidence_directory)?;
     let plan = manifest.build_plan()?;
-    let client = Client::connect_with_listing(&client_settings, Listing::All).await?;
+    let client = match is_share {
+        true => Client::connect_without_listing(&client_settings).await?,
+        false => Client::connect_with_listing(&client_settings, Listing::All).await?,
+    };
     let history = HistoryWriter::create(
         &evidence_directory.join(format!("writer-{writer_index}-{process_number}.history")),
     )?;
-    let seed = mix_seed(plan.scenario.seed, !process_number);
+    // Shares have one scenario, but must not have the same arrival times.
+    let share_seed = if is_share { manifest.run_id } else { 0 };
+    let seed = mix_seed(plan.scenario.seed ^ share_seed, !process_number);
     let options = WriterOptions::default();
     let owned = (0..)
         .zip(&manifest.writer_indexes)
@@ -132,6 +149,8 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
             client_settings.timeout,
         )?;
         RoutedWriter::Gateway(gateways.create_batch_writer())
+    } else if is_share {
+        RoutedWriter::Direct(client.create_batch_writer(options))
     } else {
         RoutedWriter::Direct(BatchWriter::new(
             client.get_transport().clone(),
@@ -143,12 +162,19 @@ pub async fn run_writer(settings: WriterProcessSettings) -> Result<()> {
         plan: &plan,
         client: &client,
         read_thread: ReadThread::start(&client)?,
-        appender: Appender::new(&plan, &timelines, seed, writer, catalog, history),
+        appender: Appender::new(
+            &plan,
+            &timelines,
+            seed,
+            writer,
+            (!is_share).then_some(catalog),
+            history,
+        ),
+        probes: Probes::new(&plan, &timelines, is_share),
         timelines,
         random: Xoshiro256PlusPlus::seed_from_u64(seed),
         last_active_timeline: None,
         reads: JoinSet::new(),
-        probes: Probes::default(),
     };
     process.open_timelines();
     let control = ControlDirectory(&evidence_directory);
@@ -261,7 +287,6 @@ impl WriterProcess<'_> {
         let read_rate = (scenario.load.log_read_rate + scenario.load.page_read_rate)
             / f64::from(scenario.load.writers);
         let count_reads = |time: Micros| (time.min(end_time) as f64 * read_rate / 1e6) as usize;
-        self.probes = Probes::new(self.plan, &self.timelines);
         let mut ticks = tokio::time::interval(scenario.load.tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut is_behind = false;

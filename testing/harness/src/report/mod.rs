@@ -3,6 +3,7 @@
 mod classes;
 mod saturation;
 mod series;
+mod share;
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ pub(crate) use classes::{build_class_values, list_phases};
 pub use saturation::SaturationReport;
 use serde::Serialize;
 pub use series::{DeliverySeries, SeriesPoint};
+pub use share::{Histogram, Measure, ShareReport};
 
 /// A flat JSON object. A metric that the run did not measure is `null`.
 ///

@@ -22,10 +22,12 @@ pub(super) struct Writers {
     pub(super) node_addresses: BTreeMap<u32, Vec<String>>,
     /// The `--gateways` of each index that appends through them.
     pub(super) gateway_addresses: BTreeMap<u32, Vec<String>>,
+    pub(super) is_share: bool,
+    /// The number of the next process, which names its history and seeds its records.
+    pub(super) process_count: u64,
     binary: PathBuf,
     evidence_directory: PathBuf,
     client: ClientSettings,
-    process_count: u64,
 }
 
 impl Writers {
@@ -39,6 +41,7 @@ impl Writers {
             binary: binary.to_owned(),
             evidence_directory: evidence_directory.to_owned(),
             client,
+            is_share: false,
             process_count: 0,
         }
     }
@@ -56,6 +59,7 @@ impl Writers {
             format!("--writer-index={index}"),
             format!("--process-number={}", self.process_count),
         ]);
+        command.args(self.is_share.then_some("--is-share"));
         let ClientSettings {
             store, transport, ..
         } = &self.client;

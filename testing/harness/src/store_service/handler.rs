@@ -43,7 +43,7 @@ const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_PAGE_ENTRIES: i32 = 1000;
 /// Below this size, copying to or from the page cache costs less than a switch of threads.
 const MAX_INLINE_IO_BYTES: u64 = 256 << 10;
-/// Objects may take this fraction of the machine's memory. Further ones are files.
+/// By default, objects may take this fraction of the machine's memory. Further ones are files.
 const MEMORY_DIVISOR: u64 = 8;
 /// The unit in which PUTs take turns on a limited link.
 const LINK_CHUNK_BYTES: u64 = 16 << 10;
@@ -61,10 +61,11 @@ pub(super) struct State {
 
 impl State {
     pub(super) fn new(directory: PathBuf, settings: &StoreServiceSettings) -> Self {
-        let memory_bytes = find_memory_limit().map_or(0, |(limit, _)| limit.0);
+        let default_limit = find_memory_limit().map_or(0, |(limit, _)| limit.0 / MEMORY_DIVISOR);
+        let memory_limit = settings.memory_limit.unwrap_or(default_limit);
         Self {
             secret_access_key: settings.secret_access_key.clone(),
-            objects: ObjectTable::new(directory, (memory_bytes / MEMORY_DIVISOR) as usize),
+            objects: ObjectTable::new(directory, memory_limit as usize),
             faults: Mutex::new(FaultTable::new(settings.seed)),
             latency: settings.latency,
             latency_random: Mutex::new(SmallRng::seed_from_u64(!settings.seed)),

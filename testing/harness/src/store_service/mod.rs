@@ -8,6 +8,7 @@ mod handler;
 mod latency;
 mod objects;
 mod record;
+mod router;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -23,6 +24,7 @@ use hyper_util::rt::TokioIo;
 pub use latency::StoreLatency;
 pub use objects::ObjectSummary;
 pub use record::{RequestMethod, RequestOutcome, RequestRecord};
+pub use router::route_requests;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -35,6 +37,8 @@ const BUCKET: &str = "walbroker";
 pub struct StoreServiceSettings {
     /// The parent of a temporary directory for the objects that do not fit in memory.
     pub directory: PathBuf,
+    /// The bytes of objects to keep in memory. The default is an eighth of the machine's.
+    pub memory_limit: Option<u64>,
     pub listen: SocketAddr,
     /// Seeds the latency, and the faults that have a probability.
     pub seed: u64,
@@ -50,6 +54,7 @@ impl StoreServiceSettings {
         Self {
             directory: directory.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            memory_limit: None,
             seed: 0,
             latency: StoreLatency::default(),
             secret_access_key: format!("{:032x}", rand::random::<u128>()),

@@ -158,23 +158,11 @@ impl TimelineCheck<'_> {
                 self.tally.delays[delay].add_sample(read.latency);
             }
         }
-        self.check_pages(pages);
-    }
-
-    fn check_pages(&mut self, mut pages: Vec<(u32, Lsn, u32)>) {
-        pages.sort_unstable();
-        for reads in pages.chunk_by(|left, right| left.0 == right.0) {
-            let expected = self
-                .model
-                .compute_page_checksums(reads[0].0, reads.iter().map(|read| read.1));
-            for (&(page_number, lsn, checksum), expected) in reads.iter().zip(expected) {
-                if checksum != expected {
-                    self.add_violation(
-                        WrongPage,
-                        format_args!("page {page_number} at LSN {lsn} differs from the model"),
-                    );
-                }
-            }
+        for (page_number, lsn) in self.model.find_wrong_pages(pages) {
+            self.add_violation(
+                WrongPage,
+                format_args!("page {page_number} at LSN {lsn} differs from the model"),
+            );
         }
     }
 
