@@ -142,6 +142,7 @@ impl EventLoop {
                 catalog.clone(),
                 context.transport.clone(),
                 verifier,
+                !settings.skip_segment_compression,
             ),
             node_id: identity.node,
             catalog,

@@ -43,6 +43,11 @@ pub struct LogNodeSettings {
     // because no node can tell a block-level snapshot from a power loss. See `journal/trusted-reboots.md`.
     #[arg(long)]
     pub trust_disk_after_reboot: bool,
+    /// Stores each segment as the log's bytes, for programs that read the bucket without zstd
+    // It saves only the compression's processor time. It is off, because PostgreSQL's WAL then takes
+    // several times the space. See `journal/compressed-segments.md`.
+    #[arg(long)]
+    pub skip_segment_compression: bool,
     /// Limit on the size of the log, at least 32MiB [default: the file system's free space]
     #[arg(long, value_name = "SIZE", value_parser = parse_disk_budget)]
     pub disk_budget: Option<ByteSize>,

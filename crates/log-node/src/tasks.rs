@@ -66,6 +66,7 @@ pub(crate) struct Storage {
     peers: Arc<Mutex<PeerReader>>,
     disk_reads: Arc<Semaphore>,
     comparison_bytes: Arc<Semaphore>,
+    compresses_segments: bool,
 }
 
 impl Storage {
@@ -76,8 +77,10 @@ impl Storage {
         catalog: CatalogClient,
         transport: Transport,
         verifier: Arc<ObjectVerifier>,
+        compresses_segments: bool,
     ) -> Self {
         Self {
+            compresses_segments,
             verifier,
             peers: Arc::new(PeerReader::new(identity, catalog.clone(), transport).into()),
             node: identity.node,

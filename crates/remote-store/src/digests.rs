@@ -60,22 +60,35 @@ impl RemoteStore {
         expected_bytes: u64,
     ) -> Result<ObjectDigest, StoreError> {
         let (mut digest, part) = self.read_suffix_digest(key, expected_bytes, 0).await?;
-        if let Some(part) = part.filter(|_| parse_segment_key(key).is_some())
-            && !self.is_segment_intact(key, &part).await?
+        if let Some((segment, part)) = parse_segment_key(key).zip(part)
+            && !(self.is_segment_intact(segment, digest.byte_count, &part)).await?
         {
             digest.checksum = 0;
         }
         Ok(digest)
     }
 
-    /// Also returns the reply, unless the object ends before the range. It sends a ranged GET,
-    /// because the reply to a HEAD has no error code.
+    /// Also returns the reply for a segment that is large enough. It sends a ranged GET, because the
+    /// reply to a HEAD has no error code.
     async fn read_suffix_digest(
         &self,
         key: &str,
         expected_bytes: u64,
         first_block: u32,
     ) -> Result<(ObjectDigest, Option<ObjectPart>), StoreError> {
+        if parse_segment_key(key).is_some() {
+            let (byte_count, part) = self.read_segment_prefix(key, expected_bytes).await?;
+            let part = Some(part).filter(|_| byte_count >= expected_bytes);
+            let checksum = match &part {
+                Some(part) => hash_checksums(&self.read_checksums(key, part).await?, first_block),
+                None => 0,
+            };
+            let digest = ObjectDigest {
+                byte_count,
+                checksum,
+            };
+            return Ok((digest, part));
+        }
         let trailer_range = expected_bytes.saturating_sub(TRAILER_BYTES)..expected_bytes.max(1);
         let part = match self.read_part(key, Some(trailer_range)).await {
             Err(error) if error.is_invalid_range() => {
@@ -90,15 +103,11 @@ impl RemoteStore {
             }
             result => result?,
         };
-        let checksum = match parse_segment_key(key) {
-            Some(_) => hash_checksums(&self.read_checksums(key, &part).await?, first_block),
-            None => parse_trailer(&part.data),
-        };
         let digest = ObjectDigest {
             byte_count: part.object_bytes,
-            checksum,
+            checksum: parse_trailer(&part.data),
         };
-        Ok((digest, Some(part)))
+        Ok((digest, None))
     }
 }
 

@@ -63,7 +63,9 @@ cfg_if::cfg_if! {
         mod replica_summaries;
         mod request_errors;
         mod retry;
+        mod segment_blocks;
         mod segment_confirmation;
+        mod segment_frames;
         mod segment_gaps;
         mod segment_hasher;
         mod segments;
@@ -88,7 +90,7 @@ cfg_if::cfg_if! {
         pub use retry::retry_transient;
         pub use segment_gaps::{read_incomplete_timelines, write_incomplete_timelines};
         pub use segment_hasher::SegmentHasher;
-        pub use segments::{compute_segment_digest, compute_suffix_digest};
+        pub use segments::{EncodedSegment, compute_segment_digest, compute_suffix_digest};
         pub use settings::{StoreCredentials, StoreSettings};
         pub use store::{CreateOutcome, RemoteStore, StoredObject};
         pub use suspension::Suspension;

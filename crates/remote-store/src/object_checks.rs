@@ -6,6 +6,8 @@ use walbroker_core::storage::TailId;
 use walbroker_core::{Lsn, NodeId, SegmentIndex, SegmentSize, TimelineId};
 
 use crate::keys::format_segment_key;
+use crate::segment_frames::create_size_error;
+use crate::store::ObjectPart;
 use crate::{RemoteStore, StoreError};
 
 /// Bounds the memory of one check.
@@ -26,10 +28,9 @@ impl RemoteStore {
         index: SegmentIndex,
     ) -> Result<(), StoreError> {
         let (key, expected_bytes) = (format_segment_key(timeline, index), segment_size.to_bytes());
-        let byte_count = self.read_object_size(&key).await?;
+        let (byte_count, _) = self.read_segment_prefix(&key, expected_bytes).await?;
         if byte_count != expected_bytes {
-            let reason = format!("it has {byte_count} bytes, but segment_size is {expected_bytes}");
-            return Err(StoreError::from_corruption(&key, reason));
+            return Err(create_size_error(&key, byte_count, segment_size));
         }
         let end_lsn = segment_size.get_range(index).end;
         let read = self.read_segment_range(timeline, segment_size, Lsn(end_lsn.0 - 1)..end_lsn);
@@ -67,12 +68,20 @@ impl RemoteStore {
 
     /// Sends a GET, because the reply to a HEAD has no error code.
     pub(crate) async fn read_object_size(&self, key: &str) -> Result<u64, StoreError> {
-        let part = match self.read_part(key, Some(0..1)).await {
+        Ok(self.read_object_prefix(key, 1).await?.object_bytes)
+    }
+
+    /// Reads the first `max_bytes` of an object, or all of a shorter one.
+    pub(crate) async fn read_object_prefix(
+        &self,
+        key: &str,
+        max_bytes: u64,
+    ) -> Result<ObjectPart, StoreError> {
+        match self.read_part(key, Some(0..max_bytes)).await {
             // An empty object has no valid range.
-            Err(StoreError::Request { .. }) => self.read_part(key, None).await,
+            Err(error) if error.is_invalid_range() => self.read_part(key, None).await,
             result => result,
-        };
-        Ok(part?.object_bytes)
+        }
     }
 }
 

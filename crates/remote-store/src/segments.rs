@@ -1,4 +1,5 @@
-//! Complete segments. An object is exactly the log's bytes, so that other tools can read it.
+//! Complete segments. An object is the log's bytes, or [zstd frames](crate::segment_frames) of them,
+//! so that other tools can read it. Checksums and digests describe the log's bytes in both forms.
 //!
 //! On S3, a metadata header holds one checksum per block, so that ranged reads are verified too.
 //! A segment without that header, as in a directory store, has the same text in an object beside it.
@@ -13,8 +14,10 @@ use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::blocking::run_blocking;
 use crate::keys::{format_checksums_key, format_segment_key};
 use crate::retry::retry_corrupt_read;
+use crate::segment_frames::{compress_segment, decode_segment};
 use crate::store::ObjectPart;
 use crate::{CreateOutcome, ObjectReference, RemoteStore, StoreError};
 
@@ -97,42 +100,130 @@ pub(crate) fn hash_checksums(checksums: &[u8], first_block: u32) -> u64 {
     )
 }
 
+/// A complete segment as its object will hold it.
+#[derive(Clone)]
+pub struct EncodedSegment {
+    size: SegmentSize,
+    checksums: String,
+    object: Bytes,
+}
+
+impl EncodedSegment {
+    /// Fails unless `data` has a valid segment size.
+    pub fn from_log(data: Bytes) -> Result<Self, StoreError> {
+        let size = SegmentSize::try_from(data.len() as u64)
+            .map_err(|error| StoreError::InvalidRequest(error.to_string()))?;
+        Ok(Self {
+            size,
+            checksums: format_checksums(&data, get_block_bytes(size)),
+            object: data,
+        })
+    }
+
+    /// Like [`Self::from_log`], but compresses `data` if that saves an eighth. Release 0.5.0 cannot read
+    /// the result.
+    pub async fn compress_log(data: Bytes) -> Result<Self, StoreError> {
+        run_blocking(move || {
+            let segment = Self::from_log(data)?;
+            let object = compress_segment(segment.size, &segment.object).unwrap_or(segment.object);
+            Ok(Self { object, ..segment })
+        })
+        .await
+    }
+}
+
 impl RemoteStore {
     /// Stores a complete, committed segment unless it is stored already.
     ///
-    /// `Ok` proves that the store holds exactly `data`. [`StoreError::Mismatch`] means that it
-    /// holds other bytes. After any other error, the call may be repeated.
+    /// `Ok` proves that the store holds exactly `data`, in either form. [`StoreError::Mismatch`] means
+    /// that it holds other bytes. After any other error, the call may be repeated.
     pub async fn upload_segment(
         &self,
         timeline: TimelineId,
         index: SegmentIndex,
         data: Bytes,
     ) -> Result<CreateOutcome, StoreError> {
+        (self.upload_encoded_segment(timeline, index, EncodedSegment::from_log(data)?)).await
+    }
+
+    /// Like [`Self::upload_segment`], in the form of `segment`.
+    pub async fn upload_encoded_segment(
+        &self,
+        timeline: TimelineId,
+        index: SegmentIndex,
+        segment: EncodedSegment,
+    ) -> Result<CreateOutcome, StoreError> {
         let pending_uploads = self.get_pending_uploads();
-        pending_uploads.extend_deadline(timeline, self.get_max_write_duration(data.len() as u64));
-        self.create_segment(timeline, index, data)
+        let max_duration = self.get_max_write_duration(segment.object.len() as u64);
+        pending_uploads.extend_deadline(timeline, max_duration);
+        self.create_segment(timeline, index, segment)
             .await
             .inspect_err(|_| pending_uploads.extend_deadline(timeline, MAX_PUT_DELAY))
+    }
+
+    /// Returns the log's bytes in a segment's object, without its checksums.
+    pub async fn read_unverified_segment(
+        &self,
+        key: &str,
+        segment_size: SegmentSize,
+    ) -> Result<Bytes, StoreError> {
+        retry_corrupt_read(|| async {
+            let key = key.to_owned();
+            let Some(object) = self.read_object(&key).await? else {
+                return Err(StoreError::NotFound { key });
+            };
+            run_blocking(move || decode_segment(&key, segment_size, object)).await
+        })
+        .await
+    }
+
+    /// Decides whether an object that differs from `segment` is another form of the same bytes, as from
+    /// a node with other settings or another version of zstd.
+    async fn require_equal_content(
+        &self,
+        key: &str,
+        segment: EncodedSegment,
+    ) -> Result<(), StoreError> {
+        let key = key.to_owned();
+        let stored_data = match self.read_unverified_segment(&key, segment.size).await {
+            Err(StoreError::Corrupt { .. }) => return Err(StoreError::Mismatch { key }),
+            result => result?,
+        };
+        run_blocking(move || {
+            let is_equal = decode_segment(&key, segment.size, segment.object)? == stored_data;
+            is_equal.then_some(()).ok_or(StoreError::Mismatch { key })
+        })
+        .await
     }
 
     async fn create_segment(
         &self,
         timeline: TimelineId,
         index: SegmentIndex,
-        data: Bytes,
+        segment: EncodedSegment,
     ) -> Result<CreateOutcome, StoreError> {
-        let segment_size = SegmentSize::try_from(data.len() as u64)
-            .map_err(|error| StoreError::InvalidRequest(error.to_string()))?;
-        let checksums = format_checksums(&data, get_block_bytes(segment_size));
+        let checksums = segment.checksums.clone();
         // The create fails on a store that does not verify uploads.
         let attributes = Attributes::from_iter([
             (CHECKSUMS_ATTRIBUTE, checksums.clone()),
             (VERIFIED_ATTRIBUTE, "1".to_owned()),
         ]);
         let key = format_segment_key(timeline, index);
-        let outcome = self
-            .create_object_with_attributes(&key, data, attributes)
-            .await?;
+        let create = self.create_object_with_attributes(&key, segment.object.clone(), attributes);
+        let outcome = match create.await {
+            Err(StoreError::Mismatch { .. }) => {
+                // The first difference may be in the response only.
+                if self
+                    .require_equal_content(&key, segment.clone())
+                    .await
+                    .is_err()
+                {
+                    self.require_equal_content(&key, segment).await?;
+                }
+                CreateOutcome::AlreadyStored
+            }
+            result => result?,
+        };
         // The object comes second, so that it describes the content that won. After a crash in
         // between, the segment does not count as uploaded, and the next upload adds the object.
         let has_header = self.get_directory().is_none()
@@ -141,7 +232,7 @@ impl RemoteStore {
         if !has_header {
             let (key, checksums) = (format_checksums_key(&key), Bytes::from(checksums));
             match self.create_object(&key, checksums.clone()).await {
-                // The segment equals `data`, so other checksums are damaged or those of a deleted object.
+                // The object has these bytes, so other checksums are damaged or those of a deleted object.
                 Err(StoreError::Mismatch { .. }) => {
                     self.send_put(&key, checksums, PutOptions::default())
                         .await?;
@@ -189,10 +280,11 @@ impl RemoteStore {
     ) -> Result<Bytes, StoreError> {
         self.get_suspension().require_inactive()?;
         self.confirm_cluster().await?;
-        let key = format_segment_key(timeline, segment_size.get_index(range.start));
+        let segment = (timeline, segment_size.get_index(range.start));
+        let key = format_segment_key(timeline, segment.1);
         let segment_lsn = segment_size.round_down(range.start);
         let offsets = range.start - segment_lsn..range.end - segment_lsn;
-        let read = || self.read_segment_part(&key, segment_size, offsets.clone());
+        let read = || self.read_segment_part(segment, segment_size, offsets.clone());
         let (data, digest) = retry_corrupt_read(read).await?;
         let object = ObjectReference { key, digest };
         self.get_segment_confirmation()
@@ -218,28 +310,29 @@ impl RemoteStore {
         }
     }
 
-    /// Returns whether the checksums of segment `key`, of which `part` has been read, describe its
-    /// stored bytes. It reads them all, unless the store has verified them on arrival.
+    /// Returns whether the checksums of `segment`, of which `part` has been read, describe its
+    /// `byte_count` stored bytes. It reads them all, unless the store has verified them on arrival.
     pub(crate) async fn is_segment_intact(
         &self,
-        key: &str,
+        segment: (TimelineId, SegmentIndex),
+        byte_count: u64,
         part: &ObjectPart,
     ) -> Result<bool, StoreError> {
         if part.attributes.get(&VERIFIED_ATTRIBUTE).is_some() {
             return Ok(true);
         }
-        let Ok(segment_size) = SegmentSize::try_from(part.object_bytes) else {
+        let Ok(segment_size) = SegmentSize::try_from(byte_count) else {
             return Ok(false);
         };
-        let read_bytes =
-            COMPARISON_READ_BYTES.clamp(get_block_bytes(segment_size), part.object_bytes);
+        let read_bytes = COMPARISON_READ_BYTES.clamp(get_block_bytes(segment_size), byte_count);
         let permit_count = read_bytes.min(MAX_COMPARISON_BYTES) as u32;
         let _permits = self
             .get_comparison_permits()
             .acquire_many(permit_count)
             .await;
-        for offset in (0..part.object_bytes).step_by(read_bytes as usize) {
-            let read = || self.read_segment_part(key, segment_size, offset..offset + read_bytes);
+        for offset in (0..byte_count).step_by(read_bytes as usize) {
+            let read =
+                || self.read_segment_part(segment, segment_size, offset..offset + read_bytes);
             match retry_corrupt_read(read).await {
                 Err(StoreError::Corrupt { .. }) => return Ok(false),
                 result => _ = result?,
@@ -251,22 +344,17 @@ impl RemoteStore {
     /// Also returns the digest of the whole segment.
     async fn read_segment_part(
         &self,
-        key: &str,
+        segment: (TimelineId, SegmentIndex),
         segment_size: SegmentSize,
         offsets: Range<u64>,
     ) -> Result<(Bytes, ObjectDigest), StoreError> {
+        let key = &format_segment_key(segment.0, segment.1);
         let block_bytes = get_block_bytes(segment_size);
         let first_block = offsets.start / block_bytes;
         let aligned = first_block * block_bytes..offsets.end.next_multiple_of(block_bytes);
-        let part = self.read_part(key, Some(aligned.clone())).await?;
-        if part.object_bytes != segment_size.to_bytes()
-            || part.data.len() as u64 != aligned.end - aligned.start
-        {
-            let reason = format!(
-                "it has {} bytes, but segment_size is {}",
-                part.object_bytes,
-                segment_size.to_bytes()
-            );
+        let part = (self.read_segment_blocks(segment, segment_size, aligned.clone())).await?;
+        if part.data.len() as u64 != aligned.end - aligned.start {
+            let reason = format!("the read of {aligned:?} returned {} bytes", part.data.len());
             return Err(StoreError::from_corruption(key, reason));
         }
         let checksums = self.read_checksums(key, &part).await?;
@@ -280,7 +368,7 @@ impl RemoteStore {
             ));
         }
         let digest = ObjectDigest {
-            byte_count: part.object_bytes,
+            byte_count: segment_size.to_bytes(),
             checksum: hash_checksums(&checksums, 0),
         };
         let range =

@@ -36,6 +36,7 @@ use crate::identity::IdentityState;
 use crate::keys::PROBES_PREFIX;
 use crate::pending_uploads::PendingUploads;
 use crate::permissions::put_file;
+use crate::segment_blocks::FrameIndexCache;
 use crate::segment_confirmation::SegmentConfirmation;
 use crate::segments::MAX_COMPARISON_BYTES;
 use crate::{StoreError, StoreSettings, Suspension};
@@ -106,6 +107,7 @@ struct Shared {
     /// One for each byte that comparisons of stored segments may hold in memory.
     comparison_permits: Semaphore,
     segment_confirmation: SegmentConfirmation,
+    frame_index_cache: FrameIndexCache,
     pending_uploads: PendingUploads,
 }
 
@@ -171,6 +173,7 @@ impl RemoteStore {
             validation: OnceCell::new(),
             segment_confirmation: SegmentConfirmation::default(),
             comparison_permits: Semaphore::new(MAX_COMPARISON_BYTES as usize),
+            frame_index_cache: FrameIndexCache::new(),
             pending_uploads: PendingUploads::default(),
         };
         Ok(Self {
@@ -218,6 +221,10 @@ impl RemoteStore {
 
     pub(crate) fn get_segment_confirmation(&self) -> &SegmentConfirmation {
         &self.shared.segment_confirmation
+    }
+
+    pub(crate) fn get_frame_index_cache(&self) -> &FrameIndexCache {
+        &self.shared.frame_index_cache
     }
 
     pub(crate) fn get_comparison_permits(&self) -> &Semaphore {

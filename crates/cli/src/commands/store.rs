@@ -332,9 +332,7 @@ impl StoreCheck {
 
     async fn add_checksums(&self, spec: &TimelineSpec, index: SegmentIndex) -> anyhow::Result<()> {
         let key = format_segment_key(spec.id, index);
-        let data = (self.store.read_object(&key).await?)
-            .filter(|data| data.len() as u64 == spec.segment_size.to_bytes())
-            .with_context(|| format!("segment {key} has changed during the check"))?;
+        let data = (self.store.read_unverified_segment(&key, spec.segment_size)).await?;
         self.store.upload_segment(spec.id, index, data).await?;
         Ok(())
     }

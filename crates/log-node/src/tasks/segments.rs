@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::SemaphorePermit;
 use walbroker_catalog::NodeState;
-use walbroker_core::SegmentIndex;
 use walbroker_core::store_verification::ObjectDigest;
+use walbroker_core::{FormatLevel, SegmentIndex};
 use walbroker_log_node_core::{Completion, ReadPart, ReadPlan, UploadOutcome, WrittenSegment};
 use walbroker_remote_store::keys::format_segment_key;
 use walbroker_remote_store::{
-    ObjectReference, StoreError, compute_segment_digest, compute_suffix_digest,
+    EncodedSegment, ObjectReference, StoreError, compute_segment_digest, compute_suffix_digest,
 };
 
 use super::Storage;
@@ -192,6 +192,11 @@ impl Storage {
         written: WrittenSegment,
         data: Bytes,
     ) -> anyhow::Result<()> {
+        let format_level = self.catalog.get_catalog().get_format_level();
+        let segment = match self.compresses_segments && format_level >= FormatLevel::TAGGED {
+            true => EncodedSegment::compress_log(data).await?,
+            false => EncodedSegment::from_log(data)?,
+        };
         // The reads can outlast the sweeps that follow a deletion or an expiry.
         let catalog = self.catalog.get_catalog();
         let first_segment = catalog.get_first_segment(&catalog.require_timeline(written.timeline)?);
@@ -199,7 +204,7 @@ impl Storage {
         drop(catalog);
         let put = self
             .remote
-            .upload_segment(written.timeline, written.segment, data);
+            .upload_encoded_segment(written.timeline, written.segment, segment);
         let (outcome, counter_check) = tokio::join!(put, self.verifier.check_last_counter());
         Ok(outcome.and(counter_check)?)
     }

@@ -130,7 +130,8 @@ impl RemoteStore {
         };
         let result = Box::pin(send(timeout_factor)).await;
         let failure = result.as_ref().err().filter(|error| {
-            error.is_transient()
+            // A range beyond the object's end is an answer, which each compressed segment can give.
+            (error.is_transient() && !error.is_invalid_range())
                 || matches!(
                     error,
                     StoreError::PermissionDenied { .. }

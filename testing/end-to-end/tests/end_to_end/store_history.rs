@@ -3,6 +3,7 @@
 mod adoption;
 mod changed_copies;
 mod comparison;
+mod compression;
 mod conflicting_changes;
 mod detached_files;
 mod fleet_starts;

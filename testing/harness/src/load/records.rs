@@ -1,4 +1,4 @@
-//! Generates incompressible records.
+//! Generates records, which are incompressible unless their class says otherwise.
 //!
 //! A record is a function of its LSN and of a seed that differs for each opening of a timeline. The
 //! history therefore needs no payload, and the bytes of two writers at one LSN never agree.
@@ -74,7 +74,7 @@ impl<'a> RecordGenerator<'a> {
         } else {
             self.class.pages
         };
-        let content_seed = self.content_seed;
+        let (content_seed, is_compressible) = (self.content_seed, self.class.compressible);
         (0..frame_count).map(move |index| {
             let lsn = range.start + byte_count * index / frame_count;
             let end_lsn = range.start + byte_count * (index + 1) / frame_count;
@@ -83,6 +83,7 @@ impl<'a> RecordGenerator<'a> {
                 end_lsn,
                 seed: mix_seed(content_seed, lsn.0),
                 page_count,
+                is_compressible,
             }
         })
     }
@@ -95,6 +96,7 @@ pub(crate) struct Frame {
     pub(crate) end_lsn: Lsn,
     seed: u64,
     page_count: u32,
+    is_compressible: bool,
 }
 
 impl Frame {
@@ -108,7 +110,11 @@ impl Frame {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed);
         let byte_count = (self.end_lsn - self.lsn) as usize - RECORD_OVERHEAD_BYTES;
         let offset = random.random_range(0..=PAGE_SIZE - byte_count);
-        random.fill_bytes(&mut page[offset..offset + byte_count]);
+        let data = &mut page[offset..offset + byte_count];
+        random.fill_bytes(data);
+        if self.is_compressible {
+            data.iter_mut().for_each(|byte| *byte &= 3);
+        }
         offset..offset + byte_count
     }
 

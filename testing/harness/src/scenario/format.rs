@@ -188,6 +188,8 @@ pub struct TimelineClass {
     pub record_sizes: Vec<RecordSize>,
     /// The number of pages that each timeline updates. With zero, no record changes a page.
     pub pages: u32,
+    /// Whether each byte of a record's data has two random bits instead of eight.
+    pub compressible: bool,
     pub segment_size: Option<ByteSize>,
     /// Whether each timeline fills a random part of its first segment before the load starts.
     pub prefill: bool,
@@ -243,6 +245,7 @@ impl Default for TimelineClass {
                 weight: 1,
             }],
             pages: 4,
+            compressible: false,
             segment_size: None,
             prefill: false,
             initial_records: 0,

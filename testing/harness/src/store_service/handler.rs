@@ -22,6 +22,7 @@ use s3s::dto::{
 };
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::Instant;
+use walbroker_remote_store::keys::parse_segment_key;
 use walbroker_service::{find_memory_limit, get_monotonic_nanos};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -317,6 +318,15 @@ fn build_fault_error(status: StatusCode) -> S3Error {
     error
 }
 
+/// Both forms of a segment have one hash. The standard decoder keeps that independent of the product's.
+fn hash_content(key: &str, body: &[u8]) -> u64 {
+    let is_compressed = parse_segment_key(key).is_some() && body.get(8..12) == Some(b"WBSZ");
+    match is_compressed.then(|| zstd::decode_all(body)) {
+        Some(Ok(content)) => xxh3_64(&content),
+        _ => xxh3_64(body),
+    }
+}
+
 fn format_etag(content_hash: u64) -> ETag {
     ETag::Strong(format!("{content_hash:016x}"))
 }
@@ -391,7 +401,7 @@ impl S3 for Handler {
             data.extend_from_slice(&chunk.map_err(|_| s3_error!(IncompleteBody))?);
             exchange.record.byte_count = data.len() as u64;
         }
-        exchange.record.content_hash = Some(xxh3_64(&data));
+        exchange.record.content_hash = Some(hash_content(&input.key, &data));
         exchange
             .run_operation(|exchange| exchange.put_object(input, data))
             .await

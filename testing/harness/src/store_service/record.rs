@@ -51,7 +51,7 @@ pub struct RequestRecord {
     pub lag_micros: Option<u64>,
     /// The received body of a PUT, or the selected range of a GET.
     pub byte_count: u64,
-    /// The XXH3-64 of the body of a PUT that arrived whole.
+    /// The XXH3-64 of the body of a PUT that arrived whole, or of the log in a compressed segment.
     pub content_hash: Option<u64>,
     pub outcome: RequestOutcome,
     /// The last fault that was applied to the request.

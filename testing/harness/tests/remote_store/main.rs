@@ -3,6 +3,7 @@
 
 mod catalog;
 mod chain_end;
+mod compression;
 mod corrupt_responses;
 mod faults;
 mod fixture;
