@@ -29,5 +29,5 @@ the expiry, but `status` was still `ok` a few seconds after the start. Neither g
 |---|---|
 | A probe of `segments/` that landed after its timeout stayed, which failed `segment_that_lands_after_the_deletion_is_removed`. | The node deletes it. Exempting probes in the test would have hidden a leak, however small. |
 | `record-backup` succeeded although a later timeline of the lineage had already lost its start, so that no recovery could pass the promotion. | It checks after creating the hold, and releases that. The catalog cannot refuse the hold itself, which is valid for a reader of that one timeline. |
-| A new external consumer inherits its predecessor's durable LSN. | Known issue. Replicas merge that LSN by maximum, so a reset needs the consumer's version in each progress report and in the replica's metadata. An automatic hold would keep the log until someone noticed it. |
+| A new external consumer inherits its predecessor's durable LSN. | [Fixed](bug-new-consumer-inherits-durable-lsn.md), without the change of the reports and the metadata that we expected. |
 | `ingest` cannot compare a crashed primary with expired WAL, if no transaction ends after it. | Known issue. Starting the comparison at `archive_start_lsn` would accept a primary that has diverged below it, and has repeated a bulk load. |

@@ -364,9 +364,9 @@ impl LogNode {
                 Response::Reply { timeline, mut body } => {
                     match &mut body {
                         ReplyBody::Fetched(fetched) => {
-                            self.clear_outdated_claim(timeline, &mut fetched.state)
+                            self.clear_outdated_consumer(timeline, &mut fetched.state)
                         }
-                        ReplyBody::State(state) => self.clear_outdated_claim(timeline, state),
+                        ReplyBody::State(state) => self.clear_outdated_consumer(timeline, state),
                         _ => {}
                     }
                     self.update_replica(timeline, |replica, context| match body {
@@ -402,12 +402,13 @@ impl LogNode {
             .replicas
             .find_indexes(reports.iter().map(|report| report.timeline));
         let (context, mut is_complete) = (&mut self.context, true);
+        let catalog = self.applied_catalog.as_ref();
         for (position, report) in reports.iter().enumerate() {
             self.replicas.prefetch_ahead(&indexes, position);
             self.replicas
                 .update_at(indexes[position], |replica| match report.role {
                     NodeRole::LogNode if replica.spec.membership.contains(report.node) => {
-                        replica.learn_peer_progress(context, &report.progress)
+                        replica.learn_peer_report(context, catalog, report.progress)
                     }
                     NodeRole::LogNode => {}
                     NodeRole::PageServer if replica.consumer_node == Some(report.node) => {

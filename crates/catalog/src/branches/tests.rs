@@ -39,6 +39,7 @@ fn build_expiry(timeline: u128, lsn: u64) -> Change {
         timeline: timeline.into(),
         lsn: Lsn(lsn),
         consumer: ConsumerSpec::NONE,
+        consumer_version: None,
         age_seconds: None,
     })
 }

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::Progress;
-use walbroker_core::{Lsn, SegmentIndex, TenantId, TimelineId, define_message};
+use walbroker_core::protocol::ReplicaState;
+use walbroker_core::{CatalogVersion, Lsn, SegmentIndex, TenantId, TimelineId, define_message};
 
 use super::tables::compute_map_changes;
 use super::{Catalog, CatalogError, ConsumerSpec, TimelineSpec};
@@ -73,6 +74,9 @@ pub struct Expiry {
     pub lsn: Lsn,
     /// The consumer whose durable LSN has limited `lsn`. With another, the expiry has no effect.
     pub consumer: ConsumerSpec,
+    /// The last change of that consumer. It tells one that has left and returned from one that has stayed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub consumer_version: Option<CatalogVersion>,
     /// The age that the log below `lsn` has, if that is the reason. Under a policy that keeps it
     /// longer, the expiry has no effect.
     pub age_seconds: Option<u64>,
@@ -179,8 +183,28 @@ impl Catalog {
             .collect()
     }
 
-    /// Returns the expiry of the whole segments below `before_lsn`, and what has lowered it.
-    /// `progress` is that of any replica, however old, or the maximum of several.
+    /// Returns whether a replica that has `consumer` at catalog `version` has applied the last consumer
+    /// change of `spec`. Otherwise its `page_durable_lsn` is that of an earlier consumer.
+    pub fn is_consumer_current(
+        &self,
+        spec: &TimelineSpec,
+        consumer: ConsumerSpec,
+        version: CatalogVersion,
+    ) -> bool {
+        consumer == spec.consumer && self.get_consumer_version(spec.id) <= Some(version)
+    }
+
+    /// Applies [`Self::is_consumer_current`] to a replica's answer.
+    pub fn has_current_consumer(&self, spec: &TimelineSpec, state: &ReplicaState) -> bool {
+        let consumer = state
+            .external_consumer
+            .map_or(spec.consumer, ConsumerSpec::External);
+        let version = CatalogVersion(state.catalog_version.unwrap_or_default());
+        self.is_consumer_current(spec, consumer, version)
+    }
+
+    /// Returns the expiry of the whole segments below `before_lsn`, and what has lowered it. `progress`
+    /// is that of any replica with the current consumer, however old, or the maximum of several.
     pub fn plan_expiry(
         &self,
         spec: &TimelineSpec,
@@ -209,6 +233,7 @@ impl Catalog {
             timeline: spec.id,
             lsn,
             consumer: spec.consumer,
+            consumer_version: self.get_consumer_version(spec.id),
             age_seconds: None,
         };
         (expiry, cause)
@@ -246,7 +271,9 @@ impl Catalog {
             self.find_max_age(spec.id)
                 .is_some_and(|max_age| Duration::from_secs(age_seconds) >= max_age)
         };
-        if spec.consumer != expiry.consumer || !expiry.age_seconds.is_none_or(is_old_enough) {
+        let has_same_consumer = spec.consumer == expiry.consumer
+            && self.get_consumer_version(spec.id) == expiry.consumer_version;
+        if !has_same_consumer || !expiry.age_seconds.is_none_or(is_old_enough) {
             return;
         }
         let limit = self.find_catalog_limit(&spec);

@@ -135,6 +135,29 @@ fn expiry_that_was_planned_without_a_consumer_spares_the_log_of_a_new_one() {
 }
 
 #[test]
+fn expiry_spares_the_log_of_a_consumer_that_has_left_and_returned() {
+    let (timeline, node) = (TIMELINE, NodeId(5000));
+    let mut catalog = create_catalog(Some(ConsumerSpec::External(node)));
+    let (expiry, _) = plan_expiry(&catalog, timeline, to_lsn(5));
+    let changes = [
+        Change::SetConsumer {
+            timeline,
+            node: None,
+        },
+        Change::SetConsumer {
+            timeline,
+            node: Some(node),
+        },
+        Change::ExpireLog(expiry),
+    ];
+    catalog.apply_changes(changes).unwrap();
+    assert_eq!(get_start_lsn(&catalog), Lsn(0));
+    let (expiry, _) = plan_expiry(&catalog, timeline, to_lsn(5));
+    catalog.apply_changes([Change::ExpireLog(expiry)]).unwrap();
+    assert_eq!(get_start_lsn(&catalog), to_lsn(5));
+}
+
+#[test]
 fn expiry_by_age_obeys_the_narrowest_policy_at_its_commit() {
     let [cluster, tenant, timeline] = [
         RetentionScope::Cluster,

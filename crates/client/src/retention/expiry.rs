@@ -126,9 +126,11 @@ impl Client {
         let states = join_all(spec.membership.iter_nodes().map(query_node)).await;
         for state in states.into_iter().flatten() {
             progress.uploaded_lsn = progress.uploaded_lsn.max(state.progress.uploaded_lsn);
-            progress.page_durable_lsn = progress
-                .page_durable_lsn
-                .max(state.progress.page_durable_lsn);
+            if catalog.has_current_consumer(&spec, &state) {
+                progress.page_durable_lsn = progress
+                    .page_durable_lsn
+                    .max(state.progress.page_durable_lsn);
+            }
         }
         let query = limit_to_checkpoints(self.get_transport(), catalog, vec![(spec, progress)]);
         query

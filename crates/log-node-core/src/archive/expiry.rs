@@ -4,6 +4,7 @@
 //! nothing, and wakes none. A node with an older catalog can still serve the right bytes or upload
 //! them again, and sweeps those once it has the expiry.
 
+use walbroker_catalog::{Catalog, TimelineSpec};
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::Refusal;
 use walbroker_core::{Lsn, SegmentIndex, TimelineId};
@@ -67,5 +68,18 @@ impl LogNode {
         let replica = self.replicas.get_replica(timeline);
         let progress = replica.map(Replica::build_progress);
         progress.or_else(|| self.find_hibernating_progress(timeline))
+    }
+
+    /// Returns the progress from which `catalog` may plan an expiry of `spec`.
+    pub fn find_expiry_progress(&self, catalog: &Catalog, spec: &TimelineSpec) -> Option<Progress> {
+        let mut progress = self.find_progress(spec.id)?;
+        let consumer = match self.replicas.get_replica(spec.id) {
+            Some(replica) => replica.spec.consumer,
+            None => self.hibernating.get_record(spec.id)?.unpack_spec().consumer,
+        };
+        if !catalog.is_consumer_current(spec, consumer, self.context.catalog_version) {
+            progress.page_durable_lsn = spec.start_lsn;
+        }
+        Some(progress)
     }
 }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use walbroker_catalog::{Catalog, ConsumerSpec, TimelineSpec};
 use walbroker_core::protocol::{ReplicaState, Request, RequestBody};
 use walbroker_core::rules::UnverifiedCause;
-use walbroker_core::{Instant, NodeId, TimelineId};
+use walbroker_core::{FormatLevel, Instant, Lsn, NodeId, TimelineId};
 
 use crate::LogNode;
 use crate::disk_queue::BatchNumber;
@@ -58,6 +58,7 @@ impl LogNode {
     pub fn handle_catalog(&mut self, now: Instant, catalog: &Catalog) {
         let context = &mut self.context;
         context.now = now;
+        let may_be_previous_release = context.format_level < FormatLevel::TAGGED;
         if catalog.get_format_level() > context.format_level {
             context.format_level = catalog.get_format_level();
             context.save_metadata();
@@ -71,6 +72,9 @@ impl LogNode {
                 catalog.get_recovery_version() > self.context.catalog_version;
             self.apply_holds(catalog, previous.as_ref());
             self.reset_returned_consumers(catalog, previous.as_ref());
+            if previous.is_none() && may_be_previous_release {
+                self.reset_inherited_durable_lsns(catalog);
+            }
             self.context.catalog_version = catalog.get_version();
             self.catalog_batch_id = catalog.get_batch_id();
             self.applied_catalog = Some(catalog.clone());
@@ -115,15 +119,33 @@ impl LogNode {
         }
     }
 
-    /// Clears the claim of a peer that has not applied the last consumer change of `timeline`.
-    pub(crate) fn clear_outdated_claim(&self, timeline: TimelineId, peer_state: &mut ReplicaState) {
-        if let (Some(catalog), Some(peer_version)) =
-            (&self.applied_catalog, peer_state.catalog_version)
-            && catalog
-                .get_consumer_version(timeline)
-                .is_some_and(|version| version.0 > peer_version)
-        {
-            peer_state.stream_epoch = Default::default();
+    /// Release 0.5.0 kept the durable LSN across a consumer change.
+    fn reset_inherited_durable_lsns(&mut self, catalog: &Catalog) {
+        for timeline in catalog.list_consumer_changes(&Catalog::default(), Default::default()) {
+            self.wake_replica(timeline);
+            self.update_replica(timeline, Replica::reset_durable_lsn);
+        }
+    }
+
+    /// Clears what a peer may have from an earlier consumer of `timeline`.
+    pub(crate) fn clear_outdated_consumer(&self, timeline: TimelineId, state: &mut ReplicaState) {
+        if state.external_consumer.is_none() {
+            return;
+        }
+        let Some(catalog) = &self.applied_catalog else {
+            state.progress.page_durable_lsn = Lsn(0);
+            return;
+        };
+        let spec = catalog.get_timeline(timeline);
+        let is_current = spec.is_none_or(|spec| catalog.has_current_consumer(&spec, state));
+        if !is_current {
+            state.stream_epoch = Default::default();
+        }
+        // A peer of release 0.5.0 keeps the durable LSN across the change.
+        let may_inherit = catalog.get_format_level() < FormatLevel::TAGGED
+            && catalog.get_consumer_version(timeline).is_some();
+        if !is_current || may_inherit {
+            state.progress.page_durable_lsn = Lsn(0);
         }
     }
 

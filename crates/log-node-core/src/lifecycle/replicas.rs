@@ -222,11 +222,17 @@ impl Replica {
         self.streams.end_streams(context, self.spec.id, &refusal);
         // Until now, the previous consumer could raise the claim above that of the new one.
         self.streams = Streams::new(context.now, 0);
-        self.save_positions(context);
+        self.reset_durable_lsn(context);
         context.save_metadata();
         self.register_timeline(context);
         self.request_maintenance();
         self.trim_log(context);
+    }
+
+    /// Forgets a durable LSN that may be an earlier consumer's, up to which log would expire.
+    pub(super) fn reset_durable_lsn(&mut self, context: &mut Context) {
+        self.page_durable_lsn = self.spec.start_lsn;
+        self.save_positions(context);
     }
 
     /// Releases everything that the replica holds.

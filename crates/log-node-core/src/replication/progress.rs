@@ -1,6 +1,6 @@
 //! What a replica reports, and what it learns from the reports of others.
 
-use walbroker_catalog::ConsumerSpec;
+use walbroker_catalog::{Catalog, ConsumerSpec};
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{ReplicaState, ReplyBody, SessionRole};
 use walbroker_core::{Instant, NodeId};
@@ -86,6 +86,24 @@ impl Replica {
             self.learn_peer_progress(context, &state.progress);
             self.learn_proven_commit(context, peer, state);
         }
+    }
+
+    /// Merges a peer's report, which does not name the consumer of its `page_durable_lsn`. If that
+    /// may be an earlier one, the peers' states supply the value instead.
+    pub(crate) fn learn_peer_report(
+        &mut self,
+        context: &mut Context,
+        catalog: Option<&Catalog>,
+        mut progress: Progress,
+    ) {
+        if matches!(self.spec.consumer, ConsumerSpec::External(_))
+            && progress.page_durable_lsn > self.page_durable_lsn
+            && catalog.is_none_or(|catalog| catalog.get_consumer_version(self.spec.id).is_some())
+        {
+            progress.page_durable_lsn = self.page_durable_lsn;
+            context.request_peer_states(&self.spec);
+        }
+        self.learn_peer_progress(context, &progress);
     }
 
     /// Merges a peer's progress. Every merge is by maximum, so its age does not matter.

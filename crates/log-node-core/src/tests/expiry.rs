@@ -30,6 +30,7 @@ fn expired_segments_count_as_uploaded() {
         timeline: TIMELINE,
         lsn: start,
         consumer: spec.consumer,
+        consumer_version: None,
         age_seconds: None,
     };
     catalog.apply_changes([Change::ExpireLog(expiry)]).unwrap();

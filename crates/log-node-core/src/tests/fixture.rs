@@ -73,7 +73,10 @@ impl Cluster {
 
     /// Their ids count from that of [`TIMELINE`].
     pub(super) fn start_with_timelines(timeline_count: u128) -> Self {
-        let mut catalog = build_catalog(3, 3, 1, timeline_count);
+        Self::start_with_catalog(build_catalog(3, 3, 1, timeline_count))
+    }
+
+    pub(super) fn start_with_catalog(mut catalog: Catalog) -> Self {
         let mut cluster = Self {
             now: Instant::ZERO,
             nodes: NODES.map(|node| start_node(Instant::ZERO, &mut catalog, node)),

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod comparison;
+mod consumer_changes;
 mod donors;
 mod elections;
 mod exclusion;

@@ -108,9 +108,11 @@ impl Retention {
         catalog: &Catalog,
         timelines: Vec<(TimelineSpec, Duration)>,
     ) -> anyhow::Result<Round> {
+        let query_catalog = catalog.clone();
         let add_progress = move |node: &LogNode| {
-            let entries = timelines.into_iter();
-            Vec::from_iter(entries.map(|(spec, age)| (spec, age, node.find_progress(spec.id))))
+            let build_entry =
+                |(spec, age)| (spec, age, node.find_expiry_progress(&query_catalog, &spec));
+            Vec::from_iter(timelines.into_iter().map(build_entry))
         };
         let entries = self.queries.query_node(add_progress).await;
         let mut entries = entries.context("the node is stopping")?;

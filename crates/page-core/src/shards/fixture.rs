@@ -214,6 +214,7 @@ impl Fleet {
             timeline: self.spec.id,
             lsn: Lsn(self.spec.segment_size.to_bytes()),
             consumer: self.spec.consumer,
+            consumer_version: None,
             age_seconds: None,
         });
         Arc::make_mut(&mut self.catalog)

@@ -191,6 +191,7 @@ mod tests {
             timeline: TIMELINE,
             lsn: spec.segment_size.get_range(SegmentIndex(1)).start,
             consumer: spec.consumer,
+            consumer_version: None,
             age_seconds: None,
         });
         catalog.commit_unconditionally(vec![change]).await.unwrap();

@@ -110,7 +110,8 @@ impl RetentionDriver {
             self.advance_sweep(environment);
         }
         for (spec, age) in self.ages.take_due_timelines(environment.now, usize::MAX) {
-            let progress = node.find_progress(spec.id).unwrap_or_default();
+            let progress = node.find_expiry_progress(&self.catalog, &spec);
+            let progress = progress.unwrap_or_default();
             let unix_seconds = environment.world.now.as_secs();
             let check = AgeCheck::new(&self.catalog, spec, &progress, age, unix_seconds);
             let delay = self.run_check(environment, check, progress);

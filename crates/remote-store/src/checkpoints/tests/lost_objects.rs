@@ -360,6 +360,7 @@ async fn lost_run_is_no_reason_to_drop_the_only_copy_of_expired_log() {
         timeline: spec.id,
         lsn,
         consumer,
+        consumer_version: None,
         age_seconds: None,
     };
     (catalog.apply_changes([Change::CreateTimeline(spec), Change::ExpireLog(expiry)])).unwrap();

@@ -203,13 +203,9 @@ async fn external_consumer_limits_expiry_and_a_later_one_learns_where_the_log_st
     );
 }
 
-/// Replicas keep one durable LSN per timeline, and merge it by maximum.
-#[tokio::test]
-async fn known_issue_new_consumer_inherits_the_durable_lsn_of_the_previous_one() {
-    let (cluster, consumer_id) = (start_cluster().await, NodeId(5000));
-    let (timeline, _) =
-        create_log(&cluster, Some(Consumer::ExternalConsumer(consumer_id.0)), 4).await;
-    let (_client, mut consumer) = start_consumer(&cluster, timeline, consumer_id).await;
+/// Runs the consumer `consumer_id` until it has released the first two segments.
+async fn release_segments(cluster: &TestCluster, timeline: TimelineId, consumer_id: NodeId) {
+    let (_client, mut consumer) = start_consumer(cluster, timeline, consumer_id).await;
     let client = cluster.connect_client().await;
     let consumption = async {
         loop {
@@ -218,7 +214,7 @@ async fn known_issue_new_consumer_inherits_the_durable_lsn_of_the_previous_one()
             }
         }
     };
-    let release = wait_until("the first consumer has made the log durable", async || {
+    let release = wait_until("the consumer has made the log durable", async || {
         let result = client.preview_expiry(timeline, to_lsn(2)).await;
         result.unwrap().archive_start_lsn == to_lsn(2)
     });
@@ -226,16 +222,32 @@ async fn known_issue_new_consumer_inherits_the_durable_lsn_of_the_previous_one()
         () = release => {}
         () = consumption => {}
     }
-    let id = timeline.to_string();
+}
+
+#[tokio::test]
+async fn new_consumer_keeps_the_log_that_the_previous_one_has_released() {
+    let (cluster, consumer_id) = (start_cluster().await, NodeId(5000));
+    let (timeline, _) =
+        create_log(&cluster, Some(Consumer::ExternalConsumer(consumer_id.0)), 4).await;
+    release_segments(&cluster, timeline, consumer_id).await;
+    let (client, id) = (cluster.connect_client().await, timeline.to_string());
     cluster
         .run_command(&["timeline", "set-consumer", &id, "--external-consumer=5001"])
         .await;
     let result = client.expire_log(timeline, to_lsn(2)).await.unwrap();
-    let shows = result.archive_start_lsn > Lsn(0);
-    assert!(
-        shows,
-        "known issue no longer shows: a new consumer keeps the log that it has not made durable; remove it from docs/known-issues.md and invert this test"
-    );
+    assert_eq!(result.archive_start_lsn, Lsn(0));
+    for node in LOG_NODES {
+        wait_until("the replica has the new consumer", async || {
+            let result = client.get_reader().get_replica_state(node, timeline).await;
+            result.is_ok_and(|state| state.external_consumer == Some(NodeId(5001)))
+        })
+        .await;
+    }
+    let result = client.expire_log(timeline, to_lsn(2)).await.unwrap();
+    assert_eq!(result.archive_start_lsn, Lsn(0));
+    release_segments(&cluster, timeline, NodeId(5001)).await;
+    let result = client.expire_log(timeline, to_lsn(2)).await.unwrap();
+    assert_eq!(result.archive_start_lsn, to_lsn(2));
 }
 
 #[tokio::test]
@@ -271,6 +283,7 @@ async fn backup_is_not_recorded_after_an_expiry_in_a_later_timeline() {
         timeline: second,
         lsn: Lsn(requests[1].segment_size.to_bytes()),
         consumer: ConsumerSpec::NONE,
+        consumer_version: None,
         age_seconds: None,
     });
     catalog.commit_unconditionally(vec![expiry]).await.unwrap();
