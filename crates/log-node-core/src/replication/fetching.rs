@@ -315,6 +315,9 @@ impl Replica {
 
     fn adopt_donor_log(&mut self, context: &mut Context, state: &ReplicaState) {
         self.update_acceptor(context, |acceptor| acceptor.follow_donor(state));
+        if !self.is_verified() {
+            self.learn_commit(state.history.get_term(), state.history.get_base_lsn());
+        }
         // What the donor has trimmed is committed, uploaded and checkpointed.
         let lsn = state.progress.start_lsn;
         if self.acceptor.end_lsn < lsn {
@@ -333,11 +336,22 @@ impl Replica {
         }
     }
 
+    /// Returns whether the log ends below the start of its history, which is committed. The answers
+    /// from before a repair show no such bytes, because the repair takes them from the store.
+    fn lacks_history_base(&self) -> bool {
+        // A later repair lowers `observed_commit` if it gives those bytes up.
+        let base_lsn = self.acceptor.history.get_base_lsn();
+        self.acceptor.end_lsn < base_lsn.min(self.observed_commit.lsn)
+    }
+
     fn complete_reconciliation(&mut self, context: &mut Context) {
         let Some(reconciliation) = &self.reconciliation else {
             return;
         };
-        if reconciliation.is_complete(&self.acceptor) && !self.is_empty_after_loss() {
+        if reconciliation.is_complete(&self.acceptor)
+            && !self.is_empty_after_loss()
+            && !self.lacks_history_base()
+        {
             let promise = reconciliation.find_unanimous_promise();
             if let Some(promise) = promise {
                 self.acceptor.raise_promises(promise.term, promise);
@@ -368,6 +382,7 @@ impl Replica {
     /// Raises the alarm once every peer has shown that it lacks the observed bytes too, or has lost
     /// its disk too. A peer that does not answer may still have them.
     fn detect_log_loss(&mut self, context: &mut Context, donor: NodeId, state: &ReplicaState) {
+        let lacks_history_base = self.lacks_history_base();
         let are_both_empty = self.is_empty_after_loss() && state.is_empty_after_loss;
         let (Some(reconciliation), Some(catch_up)) = (&self.reconciliation, &mut self.catch_up)
         else {
@@ -378,7 +393,7 @@ impl Replica {
         let is_short = (reconciliation.has_unverified_answer()
             || self.observed_commit.lsn > self.acceptor.end_lsn)
             && reconciliation.has_reached_target(&self.acceptor)
-            && !reconciliation.is_complete(&self.acceptor)
+            && (!reconciliation.is_complete(&self.acceptor) || lacks_history_base)
             && state.get_position() <= self.acceptor.get_position();
         if catch_up.count_answer(
             &self.spec.membership,

@@ -6,6 +6,7 @@ use walbroker_core::protocol::{Alarm, Fetched, ReplicaState, RequestBody};
 use walbroker_core::{Lsn, MembershipVersion, NodeId, Replacement, Term, TermStart, TimelineId};
 
 use super::fixture::*;
+use crate::Event;
 
 const TIMELINE_COUNT: u128 = 50;
 
@@ -106,6 +107,29 @@ fn resumption_of_an_empty_log_raises_the_term_of_every_replica() {
         let state = cluster.fetch_state(node, TIMELINE);
         assert_eq!((state.progress.is_verified, state.alarm), (true, None));
         assert_eq!(state.writer_promise.term, start.term);
+    }
+}
+
+#[test]
+fn interrupted_repair_verifies_no_replica_below_the_archived_end() {
+    let segment_bytes = walbroker_catalog::TimelineRequest::new(TIMELINE)
+        .segment_size
+        .to_bytes();
+    for lsn in [Lsn(100_000), Lsn(2 * segment_bytes + 100_000)] {
+        let mut cluster = start_with_lost_disks(1);
+        cluster.run_millis(3000);
+        let start = TermStart {
+            term: Term(1000),
+            lsn,
+        };
+        let session = cluster.open_client(NODES[1]);
+        cluster.send_request(session, RequestBody::ResumeFromStore(start));
+        cluster.run_millis(5000);
+        let verified_lsns = cluster.events.iter().filter_map(|(_, event)| match event {
+            Event::Verified { lsn, .. } => Some(*lsn),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(verified_lsns), [lsn; 3]);
     }
 }
 
