@@ -113,6 +113,12 @@ The checks of the store are most of the GETs. Concurrent tasks could share them.
 Six deliberate faults were each caught by a test: no comparison before relying on an object, none before deleting one, deletion without a readable cover, no deletion, no archival, and
 deletion of a tail object despite a gap.
 
+## An offload beside an upload
+
+An offload that ended while its segment was being uploaded freed bytes that the upload had yet to read. The failure counted against the store, shrank the
+node's window, and moved the lease. Repeating the upload without a penalty was rejected on paper: it would read from the store what the disk had just held. Those bytes
+now stay until the PUT has ended, which delays their release by at most one upload.
+
 ## Not solved
 
 - Once all three replicas have offloaded a range, the store has its only copy. That was three objects in one store before.

@@ -119,6 +119,11 @@ impl UploadQueue {
         self.active.contains_key(&key) || self.verifying.contains_key(&key)
     }
 
+    /// Returns whether an upload of `segment` may still read the disk.
+    pub(super) fn is_transferring(&self, timeline: TimelineId, segment: SegmentIndex) -> bool {
+        self.active.contains_key(&(timeline, segment))
+    }
+
     pub(crate) fn is_idle(&self) -> bool {
         self.active.is_empty() && self.verifying.is_empty()
     }

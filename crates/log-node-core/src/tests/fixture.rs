@@ -31,6 +31,8 @@ pub(super) struct Cluster {
     /// The reads of these nodes, which only a test completes.
     pub(super) held_reads: BTreeMap<NodeId, Vec<(TaskId, ReadPlan)>>,
     pub(super) events: Vec<(NodeId, Event)>,
+    /// The actions that need the store, which only a test completes.
+    pub(super) store_actions: Vec<(NodeId, Action)>,
     isolated_nodes: BTreeSet<NodeId>,
     /// The session of each (client, server) pair of nodes.
     links: BTreeMap<(NodeId, NodeId), SessionId>,
@@ -84,6 +86,7 @@ impl Cluster {
             held_syncs: BTreeSet::new(),
             held_reads: BTreeMap::new(),
             events: Vec::new(),
+            store_actions: Vec::new(),
             isolated_nodes: BTreeSet::new(),
             links: BTreeMap::new(),
             sessions: Vec::new(),
@@ -275,6 +278,9 @@ impl Cluster {
                     }
                     Action::ReopenSessions(_) => self.close_links(node),
                     Action::RecordEvent(event) => self.events.push((node, event)),
+                    Action::Upload { .. } | Action::Archive { .. } => {
+                        self.store_actions.push((node, action))
+                    }
                     _ => {}
                 }
             } else if process.is_writing() && !self.held_syncs.contains(&node) {

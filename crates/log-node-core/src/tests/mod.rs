@@ -16,6 +16,7 @@ mod impersonation;
 mod ingestion;
 mod lost_commits;
 mod lost_disks;
+mod offloads;
 mod postgres_writers;
 mod previous_disks;
 mod read_pipelining;

@@ -286,7 +286,9 @@ impl LogNode {
         let Some(lsn) = replica.find_replaceable_lsn(context, range) else {
             return true;
         };
-        if lsn > range.start {
+        // The upload would fail without the bytes, which counts against the store and moves the lease.
+        let segment = replica.spec.segment_size.get_index(range.start);
+        if lsn > range.start && !context.uploads.is_transferring(timeline, segment) {
             range.start = lsn;
             self.update_replica(timeline, |replica, context| {
                 replica.offload_prefix(context, lsn)
