@@ -71,6 +71,9 @@ pub struct TailReference {
     pub tail: TailId,
     pub payload_bytes: u64,
     pub timelines: BTreeSet<TimelineId>,
+    /// From the first to the last byte that each timeline has in it. Release 0.5.0 sends none.
+    #[serde(default)]
+    pub ranges: BTreeMap<TimelineId, std::ops::Range<walbroker_core::Lsn>>,
 }
 
 /// Returns whether [`NodeReport::is_excluded`] applies to a timeline of which `members` are known.

@@ -177,8 +177,11 @@ impl LogNode {
                     tail: extent.tail,
                     payload_bytes: extent.object_bytes,
                     timelines: Default::default(),
+                    ranges: Default::default(),
                 });
                 reference.timelines.insert(replica.spec.id);
+                let range = reference.ranges.entry(replica.spec.id);
+                range.or_insert(extent.range.clone()).end = extent.range.end;
             }
         }
         references.into_values().collect()

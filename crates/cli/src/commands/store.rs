@@ -14,6 +14,7 @@ use walbroker_client::{Client, ClientSettings};
 use walbroker_core::partial_segments::list_gaps;
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, SegmentIndex, ShardId, TimelineId};
+use walbroker_health::TailReference;
 use walbroker_page_core::CheckpointView;
 use walbroker_remote_store::checkpoints::ShardView;
 use walbroker_remote_store::keys::format_segment_key;
@@ -188,7 +189,10 @@ impl StoreCheck {
                         .check_tail_content(node.id, tail, payload_bytes)
                         .await
                 };
-                (tail, repeat_check(check).await)
+                match repeat_check(check).await {
+                    Err(_) if self.is_converted(reference).await => (tail, Ok(())),
+                    result => (tail, result),
+                }
             });
             let results: Vec<_> = checks
                 .buffer_unordered(MAX_PARALLEL_REQUESTS)
@@ -222,6 +226,26 @@ impl StoreCheck {
             }
         }
         anyhow::bail!("it has replaced tail objects during each of {MAX_TAIL_ROUND_COUNT} checks")
+    }
+
+    /// Returns whether segments and partial segments hold the bytes of `reference`. A node reads
+    /// those if its restored disk refers to a tail object that it has since deleted.
+    async fn is_converted(&self, reference: &TailReference) -> bool {
+        let catalog = self.client.get_catalog_client().get_catalog();
+        for timeline in &reference.timelines {
+            let (Some(spec), Some(range)) = (
+                catalog.get_timeline(*timeline),
+                reference.ranges.get(timeline),
+            ) else {
+                return false;
+            };
+            let partials = self.store.get_partials(spec.id, spec.segment_size);
+            let gaps = list_gaps(&partials, range.clone()).await;
+            if !gaps.is_ok_and(|gaps| gaps.is_empty()) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Checks that a load from the store reaches the position of every log node, and returns the

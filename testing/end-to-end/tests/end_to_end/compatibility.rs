@@ -143,10 +143,6 @@ fn list_archives_with_tails() -> Vec<PathBuf> {
 async fn start_and_verify(mut cluster: TestCluster) {
     cluster.start_nodes().await.unwrap();
     cluster.run_command(&["store", "verify"]).await;
-    verify_timelines(&cluster).await;
-}
-
-async fn verify_timelines(cluster: &TestCluster) {
     let client = cluster.connect_client().await;
     for spec in client.get_catalog_client().get_catalog().iter_timelines() {
         verify_timeline(&client, &cluster.get_settings().directory, spec.id).await;
@@ -167,15 +163,33 @@ async fn tail_objects_of_every_release_become_partial_segments_that_an_older_dis
             &["-xzf", archive.to_str().unwrap(), "data/log-node-1"],
         )
         .await;
-        cluster.start_nodes().await.unwrap();
-        verify_timelines(&cluster).await;
-        // The command reports a deleted object until the node has dropped its reference.
-        wait_until("the store is verified", async || {
-            let command = cluster.build_command(&["store", "verify"]);
-            collect_output(command, b"").await.status.success()
-        })
-        .await;
+        start_and_verify(cluster).await;
     }
+}
+
+#[tokio::test]
+async fn verification_accepts_a_missing_tail_object_only_if_partial_segments_replace_it() {
+    let archive = list_archives_with_tails().pop().unwrap();
+    let (mut converted, _) = convert_tail_objects(&archive).await;
+    converted.stop_nodes().await.unwrap();
+    // These nodes keep their references, because nothing is converted before `cluster upgrade`.
+    let (mut cluster, directory) = create_cluster().await;
+    let store = directory.join("store");
+    fs::remove_dir_all(&store).unwrap();
+    run_tar(&directory, &["-xzf", archive.to_str().unwrap()]).await;
+    register_addresses(&cluster).await;
+    cluster.start_nodes().await.unwrap();
+    cluster.run_command(&["store", "verify"]).await;
+    fs::remove_dir_all(store.join("tails")).unwrap();
+    let verification = ["store", "verify"];
+    let output = collect_output(cluster.build_command(&verification), b"").await;
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert!(report.contains("offloaded bytes of timeline"), "{report}");
+    let segments = converted.get_settings().directory.join("store/segments");
+    let mut copying = Command::new("cp");
+    copying.arg("-r").args([&segments, &store]);
+    expect_success(copying, b"").await;
+    cluster.run_command(&verification).await;
 }
 
 #[tokio::test]
