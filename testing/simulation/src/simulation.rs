@@ -57,10 +57,7 @@ impl Default for SimulationSettings {
             checkpoint_interval: Duration::from_secs(1),
             page_memory_bytes: None,
             has_zones: false,
-            log_node: LogNodeSettings {
-                hibernation_delay: None,
-                ..LogNodeSettings::default()
-            },
+            log_node: LogNodeSettings::default(),
             trusts_tenants: false,
             has_retention: false,
             // Low enough that a standby sends both copies and notices.

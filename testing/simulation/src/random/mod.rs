@@ -163,6 +163,8 @@ fn draw_settings(rng: &mut Xoshiro256PlusPlus, has_disk_pressure: bool) -> Simul
         log_node: LogNodeSettings {
             cache_bytes: draw_item(rng, &[0, 2000, defaults.log_node.cache_bytes]),
             transfer_bytes: draw_item(rng, &[4 * SEGMENT_BYTES, defaults.log_node.transfer_bytes]),
+            // [`HIBERNATION_SEED_BIT`] selects a delay.
+            hibernation_delay: None,
             ..defaults.log_node
         },
         ..defaults
