@@ -15,7 +15,7 @@ use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{MAX_CHUNK_BYTES, Refusal};
 use walbroker_core::{Lsn, NodeId, SegmentIndex};
 use walbroker_remote_store::keys::{
-    CHECKPOINTS_PREFIX, SEGMENTS_PREFIX, parse_partial_key, parse_segment_key,
+    CHECKPOINTS_PREFIX, SEGMENTS_PREFIX, TAILS_PREFIX, parse_partial_key, parse_segment_key,
 };
 use walbroker_remote_store::{CatalogClient, RemoteStore};
 
@@ -165,7 +165,8 @@ impl Coordinator {
         Ok(StoreUsage {
             checkpoint_bytes: sum_bytes(CHECKPOINTS_PREFIX, |_| true).await?,
             partial_bytes: sum_bytes(SEGMENTS_PREFIX, |key| parse_partial_key(key).is_some())
-                .await?,
+                .await?
+                + sum_bytes(TAILS_PREFIX, |_| true).await?,
         })
     }
 }

@@ -53,12 +53,13 @@ impl World {
         time.filter(|_| self.store.segments.contains_key(&(timeline, index)))
     }
 
-    /// Returns whether a PUT of a segment is in flight. It stands in for the knowledge of its sender,
-    /// and for the last sweep, which no run is long enough to reach.
+    /// Returns whether a PUT of a segment or partial segment is in flight. It stands in for the knowledge
+    /// of its sender, and for the last sweep, which no run is long enough to reach.
     pub(crate) fn has_pending_upload(&self, timeline: TimelineId) -> bool {
-        use StoreRequest::{CompareSegment, PutSegment};
+        use StoreRequest::{CompareSegment, PutPartial, PutSegment};
         self.events.values().any(|event| match &**event {
             Event::Store(PutSegment(id, ..) | CompareSegment(id, ..), _) => *id == timeline,
+            Event::Store(PutPartial(task, _), _) => task.timeline == timeline,
             _ => false,
         })
     }
@@ -74,7 +75,7 @@ impl World {
             start_lsn.is_none_or(|lsn| (index.0 + 1) * SEGMENT_BYTES <= lsn.0),
             "retention: node {node} deletes segment {index} of {timeline}, which has not expired"
         );
-        // The listing that has found the segment has its partial segments too.
+        // One listing has a segment and its partial segments.
         let partials = &mut self.store.partials;
         partials.retain(|key, _| (key.0, key.1.0 / SEGMENT_BYTES) != (timeline, index.0));
         if self.store.segments.remove(&(timeline, index)).is_some() {
@@ -166,6 +167,11 @@ impl Simulation {
         lsn.expect("the timeline exists")
     }
 
+    /// Returns whether a PUT of log bytes of `timeline` has yet to take effect.
+    pub fn has_pending_upload(&self, timeline: TimelineId) -> bool {
+        self.world.has_pending_upload(timeline)
+    }
+
     /// Runs a converged fleet until every policy is fulfilled and no garbage is stored.
     ///
     /// # Panics
@@ -190,6 +196,13 @@ impl Simulation {
             if find_max_age(catalog, &spec).is_some() && catalog.get_archive_start_lsn(&spec) < lsn
             {
                 return Some(format!("timeline {} has not expired below {lsn}", spec.id));
+            }
+        }
+        for &(timeline, start_lsn, end_lsn) in world.store.partials.keys() {
+            if (world.find_archive_start_lsn(timeline)).is_none_or(|lsn| end_lsn <= lsn) {
+                return Some(format!(
+                    "partial segment {start_lsn} to {end_lsn} of {timeline} is not deleted"
+                ));
             }
         }
         let (timeline, index) = world.store.segments.keys().find(|(timeline, index)| {

@@ -1,5 +1,6 @@
 //! The driver of a log node's [`SweepSchedule`] and [`AgeSchedule`].
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,9 +13,9 @@ use walbroker_retention_core::{
 };
 
 use super::Environment;
-use crate::LOG_NODES;
 use crate::store::StoreRequest;
 use crate::world::World;
+use crate::{LOG_NODES, SEGMENT_BYTES};
 
 /// Each step of a sweep waits for this many ticks on average, so that faults fall between them.
 const TICKS_PER_STEP: u32 = 4;
@@ -54,7 +55,9 @@ impl RetentionDriver {
         let mut garbage = disk.unswept_garbage.clone();
         // A recovery of the store asks its first three nodes for a full sweep.
         if disk.recovered_version > disk.swept_version && LOG_NODES[..3].contains(&node) {
-            garbage.extend(world.store.segments.keys().map(|&(timeline, _)| {
+            let timelines = world.store.segments.keys().map(|key| key.0);
+            let timelines = timelines.chain(world.store.partials.keys().map(|key| key.0));
+            garbage.extend(timelines.map(|timeline| {
                 if catalog.is_deleted(timeline) {
                     Garbage::DeletedTimeline(timeline)
                 } else {
@@ -187,5 +190,9 @@ fn list_garbage(world: &World, catalog: &Catalog, garbage: Garbage) -> Vec<Segme
         .store
         .segments
         .range((timeline, SegmentIndex(0))..(timeline, end));
-    segments.map(|(key, _)| key.1).collect()
+    let objects = world.store.list_partials(timeline).into_iter();
+    let partial_segments = objects.map(|object| SegmentIndex(object.start.0 / SEGMENT_BYTES));
+    let mut segments = BTreeSet::from_iter(segments.map(|(key, _)| key.1));
+    segments.extend(partial_segments.filter(|&index| index < end));
+    Vec::from_iter(segments)
 }

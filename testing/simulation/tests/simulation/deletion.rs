@@ -4,6 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use walbroker_catalog::Change;
+use walbroker_core::storage::MAX_PUT_DELAY;
 use walbroker_core::{Lsn, Replacement};
 use walbroker_simulation::*;
 
@@ -64,4 +65,64 @@ fn late_removal_spares_a_replica_that_has_joined_again() {
     simulation.run_seconds(2);
     simulation.check_recovery();
     assert_eq!(simulation.get_disk_range(node, TIMELINE), Lsn(0)..Lsn(200));
+}
+
+fn start_with_sweeps() -> Simulation {
+    start_scenario_with(SimulationSettings {
+        disk_budget_bytes: 1500,
+        has_retention: true,
+        ..SimulationSettings::default()
+    })
+}
+
+#[test]
+fn partial_segments_of_a_deleted_timeline_are_deleted_by_any_one_member() {
+    for survivor in MEMBERS {
+        let mut simulation = start_with_sweeps();
+        simulation.commit_bytes(900);
+        simulation.wait_until(10, |it| it.get_count("event.Offloaded") == 3);
+        for node in MEMBERS.into_iter().filter(|&node| node != survivor) {
+            simulation.stop_node(node, Shutdown::Crash);
+        }
+        assert_ne!(simulation.list_partials(TIMELINE), []);
+        assert!(simulation.commit_change(Change::DeleteTimeline(TIMELINE)));
+        simulation.wait_until(15, |it| it.list_partials(TIMELINE).is_empty());
+    }
+}
+
+#[test]
+fn offload_that_lands_after_the_deletion_is_deleted() {
+    let node = MEMBERS[0];
+    let interruptions: [fn(&mut Simulation); 3] = [
+        |_| {},
+        |simulation| simulation.restart_node(MEMBERS[0], Shutdown::Crash),
+        |simulation| assert!(simulation.lose_disk(MEMBERS[0], DiskLoss::Restore)),
+    ];
+    for interrupt_node in interruptions {
+        for delay in [Duration::from_secs(10), MAX_PUT_DELAY] {
+            let mut simulation = start_with_sweeps();
+            simulation.add_fault(Fault::Store(node, StoreFault::Latency(delay)));
+            // Otherwise the node's listing finds an object of a peer, and it sends no PUT.
+            for peer in [MEMBERS[1], MEMBERS[2]] {
+                simulation.add_fault(Fault::Store(peer, StoreFault::Refusal));
+            }
+            simulation.commit_bytes(900);
+            simulation.wait_until(2 * delay.as_secs() + 3, |simulation| {
+                simulation.get_count("partial_put.Archive") == 1
+            });
+            simulation.snapshot_disk(node);
+            assert!(simulation.commit_change(Change::DeleteTimeline(TIMELINE)));
+            simulation.heal_fleet();
+            simulation.run_seconds(2);
+            interrupt_node(&mut simulation);
+            simulation.run_seconds(3);
+            assert_eq!(simulation.get_progress(node, TIMELINE), None);
+            let put_count = simulation.get_count("partial.Create");
+            simulation.wait_until(delay.as_secs(), |simulation| {
+                simulation.get_count("partial.Create") > put_count
+            });
+            simulation.check_convergence();
+            simulation.wait_until(40, |it| it.list_partials(TIMELINE).is_empty());
+        }
+    }
 }

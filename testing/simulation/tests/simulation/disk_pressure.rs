@@ -103,32 +103,36 @@ fn cleanup_of_failed_offloads_spares_the_successful_one() {
 
 #[test]
 fn offload_that_lands_after_a_restart_is_deleted() {
-    let (mut simulation, node) = (start_small_disks(1500), MEMBERS[0]);
-    let latency = StoreFault::Latency(Duration::from_secs(10));
-    simulation.add_fault(Fault::Store(node, latency));
-    // Otherwise the node's listing finds an object of a peer, and it sends no PUT.
-    for peer in [MEMBERS[1], MEMBERS[2]] {
-        simulation.add_fault(Fault::Store(peer, StoreFault::Refusal));
+    for is_segment_complete in [false, true] {
+        let (mut simulation, node) = (start_small_disks(1500), MEMBERS[0]);
+        let latency = StoreFault::Latency(Duration::from_secs(10));
+        simulation.add_fault(Fault::Store(node, latency));
+        // Otherwise the node's listing finds an object of a peer, and it sends no PUT.
+        let refusals = [MEMBERS[1], MEMBERS[2]].map(|peer| Fault::Store(peer, StoreFault::Refusal));
+        refusals.iter().for_each(|&it| simulation.add_fault(it));
+        simulation.commit_bytes(900);
+        // The listing before the PUT takes 10 s too.
+        simulation.wait_until(13, |it| it.get_count("partial_put.Archive") == 1);
+        simulation.stop_node(node, Shutdown::Crash);
+        refusals.iter().for_each(|&it| simulation.remove_fault(it));
+        simulation.begin_move(node);
+        simulation.wait_until(5, |simulation| {
+            let membership = simulation.get_spec(TIMELINE).membership;
+            membership.replacement.is_none()
+        });
+        assert!(simulation.lose_disk(node, DiskLoss::Wipe));
+        simulation.heal_fleet();
+        if is_segment_complete {
+            simulation.commit_bytes(SEGMENT_BYTES - 900);
+            simulation.wait_until(5, |it| it.get_stored_lsn(TIMELINE).0 == SEGMENT_BYTES);
+        }
+        assert!(simulation.has_pending_upload(TIMELINE));
+        simulation.run_seconds(10);
+        assert!(!simulation.has_pending_upload(TIMELINE));
+        simulation.check_convergence();
+        let expected = Vec::from_iter((!is_segment_complete).then_some(Lsn(0)..Lsn(900)));
+        assert_eq!(simulation.list_partials(TIMELINE), expected);
     }
-    simulation.commit_bytes(900);
-    simulation.wait_until(30, |simulation| {
-        simulation.get_count("partial_put.Archive") == 1
-    });
-    simulation.stop_node(node, Shutdown::Crash);
-    simulation.set_disk_budget(1 << 30);
-    simulation.begin_move(node);
-    simulation.heal_fleet();
-    simulation.commit_bytes(SEGMENT_BYTES - 900);
-    simulation.wait_until(9, |simulation| {
-        simulation.get_stored_lsn(TIMELINE).0 == SEGMENT_BYTES
-    });
-    assert_eq!(simulation.get_count("partial.Create"), 0);
-    simulation.wait_until(10, |simulation| simulation.get_count("partial.Create") == 1);
-    assert_eq!(simulation.get_spec(TIMELINE).membership.replacement, None);
-    assert!(simulation.lose_disk(node, DiskLoss::Wipe));
-    simulation.heal_fleet();
-    simulation.check_convergence();
-    assert_eq!(simulation.list_partials(TIMELINE), []);
 }
 
 pub(crate) fn open_timelines(simulation: &mut Simulation, count: usize) -> Vec<TimelineId> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use walbroker_core::coverage::take_branch_counts;
 use walbroker_core::partial_segments::MAX_UNMERGED_COUNT;
 use walbroker_core::protocol::Alarm;
-use walbroker_core::{Lsn, TimelineId};
+use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_simulation::*;
 
 use crate::disk_pressure::{append_to_each, open_timelines};
@@ -348,15 +348,47 @@ fn restored_replica_survives_a_late_delete_of_its_objects() {
             simulation.run_seconds(5);
             late_delete_count += simulation.get_count("partial.Delete") - delete_count;
             simulation.heal_fleet();
-            if has_store_outage {
-                simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
-            }
-            simulation.run_seconds(10);
-            simulation.restart_node(node, Shutdown::PowerLoss);
-            simulation.check_recovery();
-            assert_eq!(read_bytes(&mut simulation, node, 0..640).len(), 640);
-            expect_merge(simulation);
+            expect_recovery_without_copies(simulation, node, has_store_outage);
         }
     }
     assert!(late_delete_count > 0);
+}
+
+#[test]
+fn restored_replica_survives_the_sweeps_of_an_empty_disk_before_it() {
+    // The empty disk's node first sweeps after 15 s, and each of its requests takes 5 s.
+    for restore_seconds in [7, 12, 17, 22, 27, 32, 37, 42] {
+        for has_store_outage in [false, true] {
+            let (mut simulation, node) = (create_fragments(), MEMBERS[0]);
+            simulation.snapshot_disk(node);
+            let latency = StoreFault::Latency(Duration::from_secs(5));
+            simulation.add_fault(Fault::Store(node, latency));
+            assert!(simulation.lose_disk(node, DiskLoss::Wipe));
+            simulation.start_node(node);
+            simulation.run_seconds(restore_seconds);
+            assert!(simulation.lose_disk(node, DiskLoss::Restore));
+            simulation.heal_fleet();
+            expect_recovery_without_copies(simulation, node, has_store_outage);
+        }
+    }
+}
+
+/// `node` has started on a disk of [`create_fragments`], whose objects may be deleted by now.
+fn expect_recovery_without_copies(
+    mut simulation: Simulation,
+    node: NodeId,
+    has_store_outage: bool,
+) {
+    if has_store_outage {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    simulation.run_seconds(10);
+    simulation.check_recovery();
+    simulation.restart_node(node, Shutdown::PowerLoss);
+    simulation.check_convergence();
+    assert_eq!(read_bytes(&mut simulation, node, 0..640).len(), 640);
+    // Neither start stores a byte again, because a merged object has each one.
+    let archival_count = MAX_UNMERGED_COUNT as u64 + 1;
+    assert_eq!(simulation.get_count("partial_put.Archive"), archival_count);
+    expect_merge(simulation);
 }

@@ -101,6 +101,28 @@ fn bytes_of_a_lagging_holder_are_served_although_the_remainder_is_gone() {
     );
 }
 
+#[test]
+fn lagging_holder_that_cannot_offload_supplies_its_peers_but_no_client() {
+    let mut simulation = offload_beside_stopped_holder(Shutdown::PowerLoss, 20);
+    simulation.lose_partials(TIMELINE);
+    // It passes the remainder only after it has stored its own bytes.
+    simulation.add_fault(Fault::Store(HOLDER, StoreFault::Refusal));
+    simulation.start_node(HOLDER);
+    simulation.run_seconds(5);
+    for node in PEERS {
+        read_bytes(&mut simulation, node, 0..HELD_BYTES);
+    }
+    simulation.run_seconds(40);
+    for node in PEERS {
+        let data = read_bytes(&mut simulation, node, 0..HELD_BYTES);
+        assert_eq!(data.len() as u64, HELD_BYTES);
+        let remainder = read_bytes(&mut simulation, node, HELD_BYTES..HELD_BYTES + 20);
+        assert_eq!(remainder, []);
+    }
+    assert!(!is_verified(&simulation, HOLDER));
+    assert_eq!(read_bytes(&mut simulation, HOLDER, 0..HELD_BYTES), []);
+}
+
 /// A donor's refusal would otherwise hide its state.
 #[test]
 fn rebooted_replica_learns_a_later_term_from_peers_that_cannot_read_its_missing_bytes() {
