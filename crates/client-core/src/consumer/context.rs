@@ -12,7 +12,7 @@ use walbroker_core::{
     CatalogVersion, Instant, Lsn, NodeId, ShardId, StreamEpoch, Term, TimelineId,
 };
 
-use super::hedge::HedgeBudget;
+use super::hedge::{HedgeBudget, HedgeTimers};
 use super::lease::{Arrivals, Lease, Role};
 use super::nodes::NodeTable;
 use super::{Activity, Chunk, ConsumerEvent, ConsumerSettings};
@@ -54,12 +54,6 @@ impl SubscriptionBudget {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Timer {
-    Hedge,
-    Review,
-}
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Context {
     pub(super) settings: ConsumerSettings,
@@ -85,7 +79,8 @@ pub(super) struct Context {
     /// Shared by all timelines, so that a timeline that is added again never reuses an epoch.
     pub(super) epoch_counter: u64,
     /// A superfluous timer has no effect, so none is cancelled.
-    pub(super) timers: BinaryHeap<Reverse<(Instant, Timer, TimelineId)>>,
+    pub(super) review_timers: BinaryHeap<Reverse<(Instant, TimelineId)>>,
+    pub(super) hedge_timers: HedgeTimers,
     /// Whether some stream may have work for the next sweep.
     pub(super) needs_sweep: bool,
     pub(super) chunks: Vec<Chunk>,
@@ -94,8 +89,8 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub(super) fn start_timer(&mut self, timer: Timer, timeline: TimelineId, delay: Duration) {
-        (self.timers).push(Reverse((self.now + delay, timer, timeline)));
+    pub(super) fn schedule_review(&mut self, timeline: TimelineId, delay: Duration) {
+        (self.review_timers).push(Reverse((self.now + delay, timeline)));
     }
 
     pub(super) fn get_lag_timeout(&self) -> Duration {

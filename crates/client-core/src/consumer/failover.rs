@@ -10,7 +10,7 @@ use walbroker_core::peer_table::PeerState;
 use walbroker_core::protocol::{Refusal, RequestBody};
 use walbroker_core::{Backoff, Instant, Lsn, NodeId};
 
-use super::context::{Context, Timer};
+use super::context::Context;
 use super::lease::{Lease, Role};
 use super::stream::{Member, Request, Stream, StreamState};
 use super::{ChangeReason, ConsumerEvent, MissingSources};
@@ -81,7 +81,7 @@ impl Stream {
             // The other source is about to hibernate too.
         } else if let Some((slot, reason)) = self.find_faulty_slot(context) {
             self.repair_slot(context, slot, reason);
-        } else if is_starved {
+        } else if is_starved && !self.is_waiting_for_backlog(context) {
             let slot = self.find_worse_slot(context);
             let may_retry = |member: &Member| member.may_retry(context.now, ROUND_BACKOFF);
             if let Some(node) = self.select_member(context, may_retry) {
@@ -208,6 +208,11 @@ impl Stream {
 
     pub(super) fn iter_requests(&self) -> impl Iterator<Item = &Request> {
         (self.members.iter()).filter_map(|member| member.request.as_deref())
+    }
+
+    /// Returns whether a source has the missing bytes, and a third would be read no sooner.
+    fn is_waiting_for_backlog(&self, context: &Context) -> bool {
+        context.nodes.has_backlog() && self.find_advanced_standby().is_some()
     }
 
     fn may_renew(&self, context: &Context, node: NodeId) -> bool {
@@ -393,7 +398,7 @@ impl Stream {
         let delay = ROUND_BACKOFF.get_delay(outage.failed_round_count.into());
         outage.round_start_time = context.now + delay;
         outage.failed_round_count = outage.failed_round_count.saturating_add(1);
-        context.start_timer(Timer::Review, self.timeline, delay);
+        context.schedule_review(self.timeline, delay);
     }
 
     pub(super) fn is_available(&self, context: &Context, member: &Member) -> bool {

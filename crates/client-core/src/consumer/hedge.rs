@@ -3,21 +3,28 @@
 //! The fetch is a subscription that makes the standby a second primary, so the rules for every stream
 //! apply to it. Whichever of the two next delivers first stays the primary. Beside a local source, the
 //! standby only resends the bytes: see [`super::zones`].
+//!
+//! While no hedge of a primary is permitted, its timers stay queued. An overload therefore costs one
+//! timer for each stream, however long it lasts.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use walbroker_core::flow::TokenBucket;
+use walbroker_core::{Instant, NodeId, TimelineId};
 
-use super::ChangeReason;
-use super::context::{Context, Timer};
+use super::context::Context;
 use super::lease::{Lease, Role};
 use super::stream::Stream;
+use super::{ChangeReason, Consumer};
 
 /// The time that a primary has after a standby's notice, plus the time of the bytes at this rate.
 const HEDGE_DELAY: Duration = Duration::from_millis(10);
 const MIN_BYTES_PER_MICROSECOND: u64 = 100;
 
-/// Beyond the budget, only a primary whose whole session has been silent this long is hedged.
+/// Beyond the budget and during a backlog, only a primary whose whole session has been silent this long
+/// is hedged.
 const MIN_UNBUDGETED_SILENCE: Duration = Duration::from_millis(30);
 
 /// The share of the delivered bytes that may arrive twice because of hedges.
@@ -45,6 +52,69 @@ impl HedgeBudget {
     }
 }
 
+/// The running hedge timers by the primary that they wait for, if the stream has one that responds.
+pub(super) type HedgeTimers = BTreeMap<Option<NodeId>, BinaryHeap<Reverse<(Instant, TimelineId)>>>;
+
+impl Context {
+    /// Returns whether a late `primary` is worth the bytes of a hedge. During a backlog its bytes are
+    /// probably in the consumer's own socket, where the shorter notices have overtaken them.
+    fn may_hedge(&self, primary: Option<NodeId>) -> bool {
+        self.is_silent(primary) || !(self.hedge_budget.is_exhausted() || self.nodes.has_backlog())
+    }
+
+    fn is_silent(&self, primary: Option<NodeId>) -> bool {
+        let primary = primary.map(|node| self.nodes.get_node(node));
+        primary.is_none_or(|node| node.is_silent || !node.is_responsive())
+    }
+
+    fn may_run_hedge_timers(&self, primary: Option<NodeId>) -> bool {
+        self.may_hedge(primary)
+            || primary.is_some_and(|node| self.nodes.get_node(node).has_slow_link(self.now))
+    }
+
+    /// Returns when [`Consumer::run_hedge_timers`] may have work.
+    pub(super) fn find_hedge_deadline(&self) -> Option<Instant> {
+        let deadlines = self.hedge_timers.iter().filter_map(|(&primary, timers)| {
+            let &Reverse((time, _)) = timers.peek()?;
+            let blocking_node = primary.filter(|_| !self.may_run_hedge_timers(primary));
+            Some(blocking_node.map_or(time, |node| {
+                let silence = self.nodes.get_silence(node);
+                time.max(self.now + MIN_UNBUDGETED_SILENCE.saturating_sub(silence))
+            }))
+        });
+        deadlines.min()
+    }
+
+    fn pop_hedge_timer(&mut self, primary: Option<NodeId>) -> Option<TimelineId> {
+        let may_run = self.may_run_hedge_timers(primary);
+        let timers = self.hedge_timers.get_mut(&primary)?;
+        let &Reverse((time, timeline)) = timers.peek()?;
+        (may_run && time <= self.now).then(|| {
+            timers.pop();
+            timeline
+        })
+    }
+}
+
+impl Consumer {
+    /// Only here, after a read of all sockets, is a session's silence known not to be unread input.
+    pub(super) fn run_hedge_timers(&mut self) {
+        let context = &mut self.context;
+        context.hedge_timers.retain(|_, timers| !timers.is_empty());
+        for primary in Vec::from_iter(context.hedge_timers.keys().copied()) {
+            if let Some(node) = primary {
+                let is_silent = context.nodes.get_silence(node) >= MIN_UNBUDGETED_SILENCE;
+                context.nodes.get_node_mut(node).is_silent = is_silent;
+            }
+            while let Some(timeline) = context.pop_hedge_timer(primary) {
+                if let Some(stream) = self.streams.get_stream_mut(timeline) {
+                    stream.handle_hedge_timer(context);
+                }
+            }
+        }
+    }
+}
+
 impl Stream {
     /// Starts the timer if a standby is ahead of the delivered bytes.
     pub(super) fn start_hedge_timer(&mut self, context: &mut Context) {
@@ -54,12 +124,14 @@ impl Stream {
             let micros = (standby.commit_lsn - self.lsn) / MIN_BYTES_PER_MICROSECOND;
             let delay = HEDGE_DELAY + Duration::from_micros(micros);
             self.hedge_lsn = Some(standby.commit_lsn);
-            let delay = delay.min(context.settings.suspicion_timeout);
-            context.start_timer(Timer::Hedge, self.timeline, delay);
+            let time = context.now + delay.min(context.settings.suspicion_timeout);
+            let primary = self.find_primary_node(context);
+            let timers = context.hedge_timers.entry(primary).or_default();
+            timers.push(Reverse((time, self.timeline)));
         }
     }
 
-    pub(super) fn handle_hedge_timer(&mut self, context: &mut Context) {
+    fn handle_hedge_timer(&mut self, context: &mut Context) {
         if self.hedge_lsn.take().is_some_and(|lsn| self.lsn < lsn) {
             let primary = self.find_responsive_primary(context);
             // A primary that is catching up waits for credit or storage, as the standby would.
@@ -69,10 +141,9 @@ impl Stream {
                 }
                 return;
             }
-            if let Some(standby) = self.find_resending_standby(context) {
-                self.request_resend(context, standby);
-            } else if !context.hedge_budget.is_exhausted() || self.is_primary_silent(context) {
-                return self.fetch_from_standby(context);
+            // The standby's answer starts the next timer.
+            if context.may_hedge(self.find_primary_node(context)) {
+                return self.request_overdue_bytes(context);
             }
         }
         self.start_hedge_timer(context);
@@ -82,11 +153,16 @@ impl Stream {
     pub(super) fn continue_resending(&mut self, context: &mut Context) {
         let is_overdue =
             |lease: &Lease| lease.role == Role::Primary && lease.commit_lsn < self.resend_lsn;
-        if self.iter_leases().any(is_overdue) {
-            match self.find_resending_standby(context) {
-                Some(standby) => self.request_resend(context, standby),
-                None => self.fetch_from_standby(context),
-            }
+        if self.iter_leases().any(is_overdue) && context.may_hedge(self.find_primary_node(context))
+        {
+            self.request_overdue_bytes(context);
+        }
+    }
+
+    fn request_overdue_bytes(&mut self, context: &mut Context) {
+        match self.find_resending_standby(context) {
+            Some(standby) => self.request_resend(context, standby),
+            None => self.fetch_from_standby(context),
         }
     }
 
@@ -98,10 +174,7 @@ impl Stream {
         if has_request || self.resend_lsn > self.lsn {
             return;
         }
-        if !self.is_primary_silent(context) {
-            if context.hedge_budget.is_exhausted() {
-                return;
-            }
+        if !context.is_silent(self.find_primary_node(context)) {
             context
                 .hedge_budget
                 .record_duplicate(standby.commit_lsn - self.lsn + RESEND_OVERHEAD_BYTES);
@@ -122,9 +195,8 @@ impl Stream {
         standby.filter(|lease| lease.is_notifying_standby() && self.has_local_source(context))
     }
 
-    fn is_primary_silent(&self, context: &Context) -> bool {
-        self.find_responsive_primary(context)
-            .is_none_or(|primary| context.nodes.get_silence(primary.node) >= MIN_UNBUDGETED_SILENCE)
+    fn find_primary_node(&self, context: &Context) -> Option<NodeId> {
+        Some(self.find_responsive_primary(context)?.node)
     }
 
     fn find_responsive_primary(&self, context: &Context) -> Option<&Lease> {
@@ -150,7 +222,7 @@ impl Stream {
             && self.find_advanced_standby().is_some_and(is_faster)
     }
 
-    fn find_advanced_standby(&self) -> Option<&Lease> {
+    pub(super) fn find_advanced_standby(&self) -> Option<&Lease> {
         (self.iter_leases()).find(|it| it.role == Role::Standby && it.commit_lsn > self.lsn)
     }
 }

@@ -31,7 +31,7 @@ use walbroker_core::protocol::{
 };
 use walbroker_core::{CatalogVersion, Instant, Lsn, Membership, NodeId, Term, TimelineId};
 
-use self::context::{Context, Timer};
+use self::context::Context;
 use self::lease::Role;
 use self::nodes::NodeTable;
 pub use self::output::{
@@ -218,6 +218,12 @@ impl Consumer {
         self.context.now = self.context.nodes.get_running_time();
     }
 
+    /// Notes that the consumer is behind its input, as [`crate::congestion::BacklogDetector`] finds. The
+    /// lateness of a source that responds is then the consumer's own, and causes no hedge or move.
+    pub fn record_backlog(&mut self) {
+        self.context.nodes.record_backlog();
+    }
+
     /// Handles an event of the session with `node`.
     pub fn handle_link_event(&mut self, node: NodeId, event: LinkEvent) {
         match event {
@@ -253,12 +259,14 @@ impl Consumer {
             true => self.context.now,
             false => self.last_step_time + TICK_INTERVAL,
         };
-        let timer = self.context.timers.peek();
-        let deadline = timer.map_or(step_time, |Reverse((time, ..))| step_time.min(*time));
+        let review_time = self.context.review_timers.peek().map(|timer| timer.0.0);
+        let times = [review_time, self.context.find_hedge_deadline()];
+        let deadline = times.into_iter().flatten().fold(step_time, Instant::min);
         self.context.nodes.clock_time + (deadline - self.context.now)
     }
 
-    /// Runs what is due. It visits all timelines at once only when a node changes its status.
+    /// Runs what was due at `now`, which precedes the last read of the sockets. It visits all timelines
+    /// at once only when a node changes its status.
     pub fn handle_tick(&mut self, now: Instant) {
         self.advance_clock(now);
         let context = &mut self.context;
@@ -276,16 +284,15 @@ impl Consumer {
                 stream.review_outage(context);
             }
         }
-        while let Some(&Reverse((time, timer, timeline))) = context.timers.peek()
+        while let Some(&Reverse((time, timeline))) = context.review_timers.peek()
             && time <= context.now
         {
-            context.timers.pop();
-            match (self.streams.get_stream_mut(timeline), timer) {
-                (Some(stream), Timer::Hedge) => stream.handle_hedge_timer(context),
-                (Some(stream), Timer::Review) => stream.review_sources(context),
-                (None, _) => {}
+            context.review_timers.pop();
+            if let Some(stream) = self.streams.get_stream_mut(timeline) {
+                stream.review_sources(context);
             }
         }
+        self.run_hedge_timers();
     }
 
     /// Returns the queued commands for the transport.

@@ -35,6 +35,9 @@ const PEAK_DECAY_DIVISOR: u32 = 90;
 /// A link counts as slow for this long after an overdue frame, which outlasts a hedge timer.
 const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// While the log nodes slow its writers, an overloaded consumer empties its sockets between two backlogs.
+const BACKLOG_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// An unbroken series of late arrivals on any of a node's streams.
 #[derive(Clone, Copy, Debug)]
 struct LateSeries {
@@ -54,6 +57,8 @@ pub(super) struct Node {
     pub(super) is_draining: bool,
     pub(super) is_recovering: bool,
     pub(super) is_slow: bool,
+    /// The hedge timers have found the session silent, and it has sent nothing since.
+    pub(super) is_silent: bool,
     /// The node has announced rarer heartbeats, and sent nothing since.
     pub(super) is_idle: bool,
     /// The stream bytes received in this session and not yet returned as credit.
@@ -161,6 +166,8 @@ pub(super) struct NodeTable {
     /// The streams of all consumers per stream of this one, on the nodes that it uses.
     consumer_count: f64,
     jitter: Duration,
+    /// On the caller's clock.
+    backlog_end_time: Instant,
 }
 
 impl NodeTable {
@@ -225,22 +232,33 @@ impl NodeTable {
     pub(super) fn record_response(&mut self, now: Instant, id: NodeId) -> bool {
         self.peers.record_response(self.clock_time, id);
         let node = self.get_node_mut(id);
-        (node.is_connecting, node.is_idle) = (false, false);
+        (node.is_connecting, node.is_idle, node.is_silent) = (false, false, false);
         if node.state == PeerState::Dead {
             node.return_time = now;
         }
         std::mem::replace(&mut node.state, PeerState::Alive) != PeerState::Alive
     }
 
+    pub(super) fn record_backlog(&mut self) {
+        self.backlog_end_time = self.clock_time + BACKLOG_TIMEOUT;
+    }
+
+    pub(super) fn has_backlog(&self) -> bool {
+        self.clock_time < self.backlog_end_time
+    }
+
     /// Returns the delay that any node may show under the present load. A source that is no later
     /// than this is not measurably worse than its replacement, so every timeout is longer by it.
     pub(super) fn get_jitter(&self) -> Duration {
-        self.jitter
+        match self.has_backlog() {
+            true => MAX_JITTER,
+            false => self.jitter,
+        }
     }
 
     /// Returns the time after the first copy within which the second one is timely.
     pub(super) fn get_timely_delay(&self) -> Duration {
-        self.jitter.max(MIN_TIMELY_DELAY)
+        self.get_jitter().max(MIN_TIMELY_DELAY)
     }
 
     /// Applies the timeouts, and returns whether any node's state changed.

@@ -10,7 +10,7 @@ use walbroker_core::{
     Instant, Lsn, Membership, MembershipVersion, NodeId, StreamEpoch, Term, TimelineId,
 };
 
-use super::context::{Context, Timer};
+use super::context::Context;
 use super::failover::Outage;
 use super::lease::{Lease, Role};
 use super::{ChangeReason, Chunk, ConsumerEvent, build_consumer_progress};
@@ -194,7 +194,7 @@ impl Stream {
         self.term = self.term.max(progress.term);
         if progress.commit_lsn > self.lsn && self.wait.is_none_or(|(lsn, _)| lsn < self.lsn) {
             self.wait = Some((self.lsn, context.now));
-            context.start_timer(Timer::Review, self.timeline, context.get_lag_timeout());
+            context.schedule_review(self.timeline, context.get_lag_timeout());
             self.end_hibernation(context);
         }
     }
@@ -351,7 +351,8 @@ impl Stream {
             None => {}
         }
         (self.leases[slot], self.outage) = (Some(lease), None);
-        self.resend_lsn = Lsn(0);
+        // The running hedge timer may wait in the queue of the previous primary.
+        (self.resend_lsn, self.hedge_lsn) = (Lsn(0), None);
         context.needs_sweep = true;
         context.events.push(ConsumerEvent::SourceChanged {
             timeline: self.timeline,

@@ -17,7 +17,7 @@ use walbroker_client_core::consumer::{
     MissingSources, build_consumer_progress,
 };
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{FormatLevel, Lsn, NodeId, RackKey, ShardId, Term, TimelineId};
+use walbroker_core::{FormatLevel, Instant, Lsn, NodeId, RackKey, ShardId, Term, TimelineId};
 use walbroker_proto::{Transport, TransportError};
 
 #[cfg(feature = "clap")]
@@ -309,11 +309,12 @@ impl LogConsumer {
             tokio::select! {
                 biased;
                 () = reset_timer(&mut self.timer, deadline) => {
+                    let now = self.clock.now();
                     self.sessions.receive_events();
-                    self.drain_link_events();
-                    self.handle_tick();
+                    self.drain_link_events(now);
+                    self.handle_tick(now);
                 }
-                () = self.sessions.wait_for_events() => self.drain_link_events(),
+                () = self.sessions.wait_for_events() => self.drain_link_events(self.clock.now()),
             }
         }
     }
@@ -331,15 +332,18 @@ impl LogConsumer {
     }
 
     /// No credit is sent meanwhile, so the stream windows bound the resulting batch.
-    fn drain_link_events(&mut self) {
-        self.consumer.advance_clock(self.clock.now());
+    fn drain_link_events(&mut self, now: Instant) {
+        self.consumer.advance_clock(now);
+        if self.sessions.take_backlog_signal() {
+            self.consumer.record_backlog();
+        }
         while let Some((node, event)) = self.sessions.try_next_event() {
             self.consumer.handle_link_event(node, event);
         }
     }
 
     /// Catalog changes and reports wait for a tick, because neither is worth a wake-up.
-    fn handle_tick(&mut self) {
+    fn handle_tick(&mut self, now: Instant) {
         let catalog = self.catalog.borrow().clone();
         if !Arc::ptr_eq(&catalog, &self.applied_catalog) {
             for spec in catalog
@@ -372,7 +376,7 @@ impl LogConsumer {
                 self.consumer.handle_report(report);
             }
         }
-        self.consumer.handle_tick(self.clock.now());
+        self.consumer.handle_tick(now);
     }
 }
 

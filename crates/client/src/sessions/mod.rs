@@ -82,6 +82,7 @@ pub struct SessionPool {
     pacer: Pacer,
     /// Present for a consumer.
     backlog: Option<BacklogDetector>,
+    has_signalled_backlog: bool,
     clock: Clock,
     /// Whether commands were executed since the last iteration.
     has_flushed: bool,
@@ -127,6 +128,7 @@ impl SessionPool {
             events: VecDeque::new(),
             pacer: Pacer::new(Duration::ZERO),
             backlog: matches!(options.role, SessionRole::Consumer { .. }).then(Default::default),
+            has_signalled_backlog: false,
             peers: PeerTable::new(clock.now(), timeouts),
             clock,
             has_flushed: false,
@@ -177,12 +179,18 @@ impl SessionPool {
         }
     }
 
+    /// Returns whether the pool has found this consumer behind its input since the last call.
+    pub(crate) fn take_backlog_signal(&mut self) -> bool {
+        std::mem::take(&mut self.has_signalled_backlog)
+    }
+
     /// Executes every pending command of `links` without waiting, and returns the number of batches
     /// sent. Every event that the pool has returned must already be applied to `links`.
     pub fn execute_commands(&mut self, links: &mut Links) -> usize {
         self.has_flushed = true;
         if (self.backlog.as_mut()).is_some_and(|backlog| backlog.finish_batch(self.clock.now())) {
             self.signal_backlog(links);
+            self.has_signalled_backlog = true;
         }
         let mut batch_count = 0;
         while let Some((node, command)) = links.poll_command() {

@@ -10,7 +10,7 @@ use walbroker_catalog::Catalog;
 use walbroker_client_core::reader::{ReadError, ReplicaFailure};
 use walbroker_client_core::subscriber::{Feed, Subscriber, SubscriberSettings};
 use walbroker_core::protocol::SessionRole;
-use walbroker_core::{NodeId, TimelineId};
+use walbroker_core::{Instant, NodeId, TimelineId};
 use walbroker_proto::Transport;
 use walbroker_remote_store::CatalogClient;
 
@@ -117,12 +117,13 @@ impl SubscriberTask {
             let deadline = self.clock.to_deadline(self.subscriber.get_next_deadline());
             tokio::select! {
                 () = reset_timer(&mut timer, deadline) => {
+                    let now = self.clock.now();
                     self.pool.receive_events();
-                    self.drain_link_events();
+                    self.drain_link_events(now);
                     self.apply_catalog();
-                    self.subscriber.handle_tick(self.clock.now());
+                    self.subscriber.handle_tick(now);
                 }
-                () = self.pool.wait_for_events() => self.drain_link_events(),
+                () = self.pool.wait_for_events() => self.drain_link_events(self.clock.now()),
                 _ = receiver.recv_many(&mut commands, usize::MAX) => {
                     commands.drain(..).for_each(|command| self.handle_command(command));
                 }
@@ -130,8 +131,7 @@ impl SubscriberTask {
         }
     }
 
-    fn drain_link_events(&mut self) {
-        let now = self.clock.now();
+    fn drain_link_events(&mut self, now: Instant) {
         while let Some((node, event)) = self.pool.try_next_event() {
             self.subscriber.handle_link_event(now, node, event);
         }

@@ -258,6 +258,10 @@ impl Fixture {
         max_lag_bytes / byte_count * STEP_MILLIS
     }
 
+    pub(super) fn get_time(&self) -> Instant {
+        Instant::ZERO + Duration::from_millis(self.millis)
+    }
+
     /// Advances the clock without running anything.
     pub(super) fn skip_millis(&mut self, millis: u64) {
         self.millis += millis;
@@ -267,7 +271,7 @@ impl Fixture {
     pub(super) fn run_millis(&mut self, millis: u64) {
         for _ in 0..millis / STEP_MILLIS {
             self.millis += STEP_MILLIS;
-            let now = Instant::ZERO + Duration::from_millis(self.millis);
+            let now = self.get_time();
             for index in 0..self.consumers.len() {
                 self.consumers[index].advance_clock(now);
                 self.send_requests(index);

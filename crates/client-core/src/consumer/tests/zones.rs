@@ -62,3 +62,62 @@ fn short_delay_of_the_local_member_changes_no_source() {
     }
     assert_eq!(fixture.events, []);
 }
+
+/// Commits for `millis` while the consumer reads the local member's bytes ever later, up to 1.5 s.
+fn run_with_backlog(fixture: &mut Fixture, millis: u64) {
+    for _ in 0..millis / 20 {
+        let local_node = fixture.get_node(MEMBERS[0]);
+        local_node.delay_millis = (local_node.delay_millis + STEP_MILLIS).min(1500);
+        fixture.consumers[0].record_backlog();
+        fixture.measure_stall_millis(RECORD_BYTES, 20);
+    }
+}
+
+#[test]
+fn backlog_of_the_consumer_causes_no_request() {
+    let mut fixture = start_zoned_stream(MEMBERS[0]);
+    for node in fixture.nodes.values_mut() {
+        node.handled_requests.clear();
+    }
+    run_with_backlog(&mut fixture, 12_000);
+    let requests = (fixture.nodes.values()).flat_map(|node| &node.handled_requests);
+    let subscriptions = requests.filter(|body| !matches!(body, RequestBody::Credit(_)));
+    assert_eq!(Vec::from_iter(subscriptions), [] as [&RequestBody; 0]);
+    fixture.commit_bytes(RECORD_BYTES);
+    fixture.run_millis(STEP_MILLIS);
+    let now = fixture.get_time();
+    assert!(
+        fixture.consumers[0].get_next_deadline() > now + Duration::from_millis(10),
+        "no hedge timer may run"
+    );
+}
+
+#[test]
+fn local_member_that_fails_during_a_backlog_is_hedged_after_its_silence() {
+    let mut fixture = start_zoned_stream(MEMBERS[0]);
+    fixture.consumers[0].record_backlog();
+    fixture.measure_stall_millis(RECORD_BYTES, 100);
+    fixture.get_node(MEMBERS[0]).is_silent = true;
+    assert!(fixture.measure_stall_millis(RECORD_BYTES, 300) <= 35);
+}
+
+#[test]
+fn local_member_that_loses_its_writer_during_a_lasting_backlog_is_replaced() {
+    let mut fixture = start_zoned_stream(MEMBERS[0]);
+    fixture.get_node(MEMBERS[0]).max_step_bytes = Some(0);
+    for _ in 0..1600 {
+        // The node keeps serving other timelines.
+        let consumer = &mut fixture.consumers[0];
+        consumer.handle_link_event(
+            MEMBERS[0],
+            LinkEvent::Responses(vec![Response::Generations(Vec::new())]),
+        );
+        consumer.record_backlog();
+        fixture.measure_stall_millis(RECORD_BYTES, STEP_MILLIS);
+    }
+    assert_eq!(fixture.get_move_reasons(), [ChangeReason::Slow]);
+    assert_eq!(
+        fixture.applied_lsns[&TIMELINE],
+        fixture.nodes[&MEMBERS[1]].commit_lsn
+    );
+}
