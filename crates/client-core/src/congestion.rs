@@ -8,7 +8,12 @@ use walbroker_core::protocol::BACKLOG_SIGNAL_INTERVAL;
 /// A consumer that has not emptied its sockets for this long is behind.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(80);
 
-/// Decides when a consumer tells the log nodes that it is behind its input.
+/// A consumer that is this many times faster than its writers catches up without slowing them.
+const CATCH_UP_FACTOR: u64 = 2;
+/// The counts of a [`CatchUpMeter`] lose this fraction at each of the consumer's steps.
+const DECAY_DIVISOR: u64 = 4;
+
+/// Decides when a consumer is behind its input.
 #[derive(Debug, Default)]
 pub struct BacklogDetector {
     /// The start of the oldest read whose input is not handled, or which left input in a socket.
@@ -35,6 +40,27 @@ impl BacklogDetector {
             self.next_signal_time = now + BACKLOG_SIGNAL_INTERVAL;
         }
         is_due
+    }
+}
+
+/// Tells a consumer that works through old log from one that its writers outpace. Slowing the writers
+/// helps only the latter.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CatchUpMeter {
+    /// The recent bytes that were delivered, or that a new subscription found waiting.
+    pub(crate) consumed_bytes: u64,
+    /// The recent bytes that were committed while their timeline had a source.
+    pub(crate) committed_bytes: u64,
+}
+
+impl CatchUpMeter {
+    pub(crate) fn decay_counts(&mut self) {
+        self.consumed_bytes -= self.consumed_bytes.div_ceil(DECAY_DIVISOR);
+        self.committed_bytes -= self.committed_bytes.div_ceil(DECAY_DIVISOR);
+    }
+
+    pub(crate) fn is_catching_up(&self) -> bool {
+        self.consumed_bytes / CATCH_UP_FACTOR > self.committed_bytes
     }
 }
 

@@ -16,6 +16,7 @@ use super::hedge::{HedgeBudget, HedgeTimers};
 use super::lease::{Arrivals, Lease, Role};
 use super::nodes::NodeTable;
 use super::{Activity, Chunk, ConsumerEvent, ConsumerSettings};
+use crate::congestion::CatchUpMeter;
 
 /// Subscriptions that delivery does not wait for are limited to this rate per second, or to all
 /// streams in [`MAX_REPAIR_DURATION`] if that is more. A burst of them would delay live records.
@@ -76,6 +77,7 @@ pub(super) struct Context {
     pub(super) arrivals: Arrivals,
     pub(super) subscription_budget: SubscriptionBudget,
     pub(super) hedge_budget: HedgeBudget,
+    pub(super) catch_up_meter: CatchUpMeter,
     /// Shared by all timelines, so that a timeline that is added again never reuses an epoch.
     pub(super) epoch_counter: u64,
     /// A superfluous timer has no effect, so none is cancelled.

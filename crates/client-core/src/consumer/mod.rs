@@ -219,9 +219,21 @@ impl Consumer {
     }
 
     /// Notes that the consumer is behind its input, as [`crate::congestion::BacklogDetector`] finds. The
-    /// lateness of a source that responds is then the consumer's own, and causes no hedge or move.
+    /// lateness of a source that responds is then the consumer's own, and causes no hedge or move. Unless
+    /// the consumer is catching up by itself, it calls [`Self::signal_backlog`].
     pub fn record_backlog(&mut self) {
         self.context.nodes.record_backlog();
+        if !self.context.catch_up_meter.is_catching_up() {
+            self.signal_backlog();
+        }
+    }
+
+    /// Makes the log nodes slow this consumer's heaviest writers for the next 150 ms.
+    pub fn signal_backlog(&mut self) {
+        let links = &mut self.context.links;
+        for node in Vec::from_iter(links.iter_open_nodes()) {
+            links.send_request(node, TimelineId::default(), RequestBody::Credit(0));
+        }
     }
 
     /// Handles an event of the session with `node`.
@@ -273,6 +285,7 @@ impl Consumer {
         if context.now - self.last_step_time >= TICK_INTERVAL {
             self.last_step_time = context.now;
             context.announcing_nodes.clear();
+            context.catch_up_meter.decay_counts();
             self.needs_review |= context.nodes.check_timeouts(context.now, &context.settings);
             context.subscription_budget.stream_count = self.streams.as_slice().len();
             self.advance_sweep();

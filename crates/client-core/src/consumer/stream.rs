@@ -204,6 +204,7 @@ impl Stream {
         let is_addressed = |lease: &Lease| lease.node == node && lease.epoch == message.epoch;
         let slot = (self.leases.iter()).position(|it| it.as_ref().is_some_and(is_addressed));
         let (lsn, term) = (self.lsn, self.term);
+        let known_lsn = (self.iter_leases()).fold(lsn, |known, lease| known.max(lease.commit_lsn));
         let lease = match slot {
             Some(slot) => self.leases[slot].as_mut(),
             None => self.find_request(node).map(|request| &mut request.lease),
@@ -221,6 +222,12 @@ impl Stream {
             self.leave_node(context, node, ChangeReason::StaleTerm);
             return self.review_sources(context);
         }
+        let meter = &mut context.catch_up_meter;
+        let byte_count = match slot {
+            Some(_) => &mut meter.committed_bytes,
+            None => &mut meter.consumed_bytes,
+        };
+        *byte_count = byte_count.saturating_add(message.commit_lsn - known_lsn);
         lease.record_message(context.now, &message, &mut context.arrivals);
         // Only a read-only primary passes `lsn` without its bytes. The subscriber reads them.
         let is_skip = lease.role == Role::Primary && message.lsn > lsn;
@@ -425,6 +432,8 @@ impl Stream {
         self.has_unpublished_progress = true;
         context.needs_sweep = true;
         context.hedge_budget.record_delivery(data.len() as u64);
+        let meter = &mut context.catch_up_meter;
+        meter.consumed_bytes = meter.consumed_bytes.saturating_add(data.len() as u64);
         context.chunks.push(Chunk {
             timeline: self.timeline,
             lsn,

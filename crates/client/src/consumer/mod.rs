@@ -228,7 +228,7 @@ impl LogConsumer {
     /// Makes the log nodes slow this consumer's heaviest writers for the next 150 ms. Unread chunks do
     /// that by themselves, but a paused timeline does not.
     pub fn signal_backlog(&mut self) {
-        self.sessions.signal_backlog(self.consumer.links_mut());
+        self.consumer.signal_backlog();
     }
 
     /// Permits trimming below `lsn`: see [`Consumer::report_durable`].
@@ -291,6 +291,10 @@ impl LogConsumer {
     /// Waits for chunks, events or activities. Cancel-safe.
     pub async fn next_batch(&mut self) -> ConsumerBatch {
         loop {
+            if self.sessions.detect_backlog() {
+                self.consumer.advance_clock(self.clock.now());
+                self.consumer.record_backlog();
+            }
             self.sessions.execute_commands(self.consumer.links_mut());
             let progress: Vec<_> = self.consumer.take_progress().collect();
             if !progress.is_empty() {
@@ -334,9 +338,6 @@ impl LogConsumer {
     /// No credit is sent meanwhile, so the stream windows bound the resulting batch.
     fn drain_link_events(&mut self, now: Instant) {
         self.consumer.advance_clock(now);
-        if self.sessions.take_backlog_signal() {
-            self.consumer.record_backlog();
-        }
         while let Some((node, event)) = self.sessions.try_next_event() {
             self.consumer.handle_link_event(node, event);
         }

@@ -18,11 +18,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep};
 use walbroker_catalog::Catalog;
 use walbroker_client_core::congestion::BacklogDetector;
+use walbroker_core::NodeId;
 pub use walbroker_core::links::SessionOptions;
 use walbroker_core::links::{LinkCommand, LinkEvent, Links};
 use walbroker_core::peer_table::{PeerState, PeerTable, PeerTimeouts};
-use walbroker_core::protocol::{Request, RequestBody, Response, SessionRole};
-use walbroker_core::{NodeId, TimelineId};
+use walbroker_core::protocol::{Request, Response};
 use walbroker_proto::log::{BatchSender, SocketSet};
 use walbroker_proto::{Socket, Transport};
 
@@ -80,9 +80,7 @@ pub struct SessionPool {
     sessions: FxHashMap<NodeId, Session>,
     events: VecDeque<(NodeId, LinkEvent)>,
     pacer: Pacer,
-    /// Present for a consumer.
-    backlog: Option<BacklogDetector>,
-    has_signalled_backlog: bool,
+    backlog: BacklogDetector,
     clock: Clock,
     /// Whether commands were executed since the last iteration.
     has_flushed: bool,
@@ -127,8 +125,7 @@ impl SessionPool {
             sessions: FxHashMap::default(),
             events: VecDeque::new(),
             pacer: Pacer::new(Duration::ZERO),
-            backlog: matches!(options.role, SessionRole::Consumer { .. }).then(Default::default),
-            has_signalled_backlog: false,
+            backlog: BacklogDetector::default(),
             peers: PeerTable::new(clock.now(), timeouts),
             clock,
             has_flushed: false,
@@ -172,26 +169,16 @@ impl SessionPool {
         !self.has_flushed || !self.is_batching()
     }
 
-    /// Tells every log node that this consumer is behind its input.
-    pub(crate) fn signal_backlog(&self, links: &mut Links) {
-        for node in self.iter_open_nodes() {
-            links.send_request(node, TimelineId::from(0), RequestBody::Credit(0));
-        }
-    }
-
-    /// Returns whether the pool has found this consumer behind its input since the last call.
-    pub(crate) fn take_backlog_signal(&mut self) -> bool {
-        std::mem::take(&mut self.has_signalled_backlog)
+    /// Notes that the caller has handled all input so far. Returns whether it is behind that input, at
+    /// most once per signal interval.
+    pub(crate) fn detect_backlog(&mut self) -> bool {
+        self.backlog.finish_batch(self.clock.now())
     }
 
     /// Executes every pending command of `links` without waiting, and returns the number of batches
     /// sent. Every event that the pool has returned must already be applied to `links`.
     pub fn execute_commands(&mut self, links: &mut Links) -> usize {
         self.has_flushed = true;
-        if (self.backlog.as_mut()).is_some_and(|backlog| backlog.finish_batch(self.clock.now())) {
-            self.signal_backlog(links);
-            self.has_signalled_backlog = true;
-        }
         let mut batch_count = 0;
         while let Some((node, command)) = links.poll_command() {
             match command {
@@ -283,9 +270,7 @@ impl SessionPool {
             self.read_session(NodeId(id as u32));
         }
         self.ready_ids = ids;
-        if let Some(backlog) = &mut self.backlog {
-            backlog.record_read(start_time, self.sockets.has_ready_sessions());
-        }
+        (self.backlog).record_read(start_time, self.sockets.has_ready_sessions());
         self.check_silence();
     }
 

@@ -1,4 +1,5 @@
-use walbroker_core::protocol::{Fetched, MAX_CHUNK_BYTES, ReplyBody};
+use walbroker_core::TimelineId;
+use walbroker_core::protocol::{Fetched, MAX_CHUNK_BYTES, ReplyBody, SessionRole};
 
 use super::slow_frames::is_slow_frame_silence;
 use super::*;

@@ -140,3 +140,26 @@ fn idle_streams_send_and_publish_nothing() {
             .all(|it| it.handled_requests.is_empty())
     );
 }
+
+#[test]
+fn backlog_slows_the_writers_only_if_the_consumer_is_not_catching_up() {
+    const CAPACITY_BYTES: u64 = 1000;
+    for (commit_bytes, is_signal_expected) in [(200, false), (900, true), (1500, true)] {
+        let mut fixture = Fixture::new(ConsumerSettings::default(), 1);
+        for node in (0..3).map(NodeId) {
+            let node = fixture.get_node(node);
+            (node.commit_lsn, node.max_step_bytes) = (Lsn(1 << 20), Some(CAPACITY_BYTES));
+        }
+        fixture.add_timeline(TIMELINE, [0, 1, 2]);
+        for _ in 0..40 {
+            fixture.measure_stall_millis(commit_bytes, 50);
+            fixture.consumers[0].record_backlog();
+        }
+        let requests = &fixture.nodes[&NodeId(0)].handled_requests;
+        let has_signal = requests.contains(&RequestBody::Credit(0));
+        assert_eq!(
+            has_signal, is_signal_expected,
+            "{commit_bytes} bytes a step"
+        );
+    }
+}
