@@ -53,3 +53,35 @@ fn return_does_not_wait_for_a_former_peer() {
     simulation.wait_until(3, |simulation| get_epoch(simulation, paused) == 2);
     simulation.check_recovery();
 }
+
+/// The faults of `scenarios/small/return-without-store.toml`. The second node restarts around the time
+/// at which its peers exclude it, with or without the store.
+#[test]
+fn member_that_restarts_during_its_exclusion_replaces_a_dying_peer() {
+    check_seeds(60, |seed| {
+        let mut run = AbsenceRun::start(seed);
+        run.timelines.retain(|&timeline| timeline == TIMELINE);
+        let [restarted, dying] = run.peers;
+        run.simulation.add_fault(Fault::Pause(run.absent));
+        run.simulation.run_seconds(7);
+        run.simulation.impair_member_uploads(StoreFault::Refusal);
+        run.simulation.run_seconds(1);
+        run.simulation.remove_fault(Fault::Pause(run.absent));
+        run.simulation.run_seconds(4);
+        run.simulation.stop_node(restarted, Shutdown::Crash);
+        let absence_millis = run.rng.random_range(14_000..16_500);
+        let tail_millis = run.draw_item(&[100, 1000, 8000]);
+        let store_millis = run.rng.random_range(0..tail_millis);
+        (run.simulation).run_for(Duration::from_millis(absence_millis - store_millis));
+        for node in MEMBERS {
+            (run.simulation).remove_fault(Fault::Store(node, StoreFault::Refusal));
+        }
+        run.simulation.run_for(Duration::from_millis(store_millis));
+        run.simulation.start_node(restarted);
+        let max_millis = run.draw_item(&[0, 50, 500]);
+        run.run_for_up_to(max_millis);
+        run.simulation.stop_node(dying, Shutdown::Crash);
+        run.commit_everywhere(Duration::from_secs(4));
+        run.simulation.check_recovery();
+    });
+}
