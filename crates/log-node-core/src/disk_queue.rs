@@ -29,6 +29,8 @@ pub(super) struct Batch {
     pub(super) metadata_replicas: Vec<ReplicaIndex>,
     pub(super) outputs: Vec<Output>,
     pub(super) byte_count: u64,
+    /// The part of `byte_count` that catch-up has added.
+    pub(super) fetched_bytes: u64,
 }
 
 #[derive(Debug, Default)]

@@ -224,7 +224,7 @@ impl LogNode {
             }
         }
         if let Some(counts) = counts {
-            self.context.admission.charge_requests(session, counts);
+            self.context.admission.charge_requests(now, session, counts);
         }
     }
 
@@ -371,7 +371,10 @@ impl LogNode {
                     }
                     self.update_replica(timeline, |replica, context| match body {
                         ReplyBody::Fetched(fetched) => {
-                            replica.handle_fetched(context, peer, *fetched)
+                            let previous_bytes = context.disk.open_batch.byte_count;
+                            replica.handle_fetched(context, peer, *fetched);
+                            let batch = &mut context.disk.open_batch;
+                            batch.fetched_bytes += batch.byte_count - previous_bytes;
                         }
                         ReplyBody::State(state) => replica.handle_peer_state(context, peer, &state),
                         ReplyBody::Lease(reply) => replica.handle_lease_reply(context, peer, reply),

@@ -347,12 +347,14 @@ impl LogNode {
         self.context.reads.memory = budget;
     }
 
-    /// Renews the budget for [`Self::request_read`].
+    /// Renews the budgets for [`Self::request_read`] and for catch-up.
     pub fn start_iteration(&mut self, now: Instant) {
         let context = &mut self.context;
         context.now = now;
         context.check_session_expiry();
         context.admission.start_iteration(now, &context.disk);
+        context.fetches.renew_budget();
+        context.reads.renew_budget();
     }
 
     /// Returns whether the driver may read one more batch of the client `session` in this iteration.
@@ -367,7 +369,10 @@ impl LogNode {
     /// deferred. `None` means after the next input.
     pub fn get_resume_delay(&mut self) -> Option<Duration> {
         let context = &mut self.context;
-        if context.admission.can_resume(context.now, &context.disk) || context.reads.is_interrupted
+        if context.admission.can_resume(context.now, &context.disk)
+            || context.reads.is_interrupted
+            || context.reads.is_budget_spent()
+            || context.fetches.is_budget_spent()
         {
             return Some(Duration::ZERO);
         }

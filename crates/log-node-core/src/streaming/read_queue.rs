@@ -17,6 +17,11 @@ use crate::{ReadPlan, SessionId, TaskId};
 /// A read in progress counts as at least this many bytes, which bounds the number of tasks.
 const MIN_READ_BYTES: u64 = 32 << 10;
 const MAX_NODE_READ_COUNT: usize = 1024;
+/// What one iteration of the driver reads for nodes that are behind. Sending it takes about 1 ms, for
+/// which every commit waits.
+const MAX_CATCH_UP_COST: u64 = 1 << 20;
+/// What such a read costs beside its bytes.
+const CATCH_UP_OVERHEAD_BYTES: u64 = 8 << 10;
 /// The waiting reads that a session may have although its account is full.
 const GUARANTEED_WAITING_COUNT: usize = 32;
 /// What clients may copy from the cache in one iteration of the driver.
@@ -123,9 +128,24 @@ pub(crate) struct ReadQueue {
     unsent_bytes: u64,
     /// Whether the last iteration stopped at [`MAX_UNSENT_BYTES`], and its responses are taken.
     pub(crate) is_interrupted: bool,
+    /// What this iteration has spent of [`MAX_CATCH_UP_COST`].
+    catch_up_cost: u64,
 }
 
 impl ReadQueue {
+    pub(crate) fn renew_budget(&mut self) {
+        self.catch_up_cost = 0;
+    }
+
+    /// Returns whether further reads of nodes wait for [`Self::renew_budget`].
+    pub(crate) fn is_budget_spent(&self) -> bool {
+        self.catch_up_cost >= MAX_CATCH_UP_COST
+    }
+
+    pub(super) fn charge_budget(&mut self, range: &Range<Lsn>) {
+        self.catch_up_cost += range.end - range.start + CATCH_UP_OVERHEAD_BYTES;
+    }
+
     pub(crate) fn has_waiting_clients(&self) -> bool {
         !self.client_reads.is_empty()
     }
@@ -174,7 +194,8 @@ impl ReadQueue {
     /// Returns the next read that may start. The last one of a node may exceed `max_node_bytes`.
     pub(crate) fn pop_admissible(&mut self, max_node_bytes: u64) -> Option<PendingRead> {
         let [usage, store_usage] = &self.node_usages;
-        let has_capacity = usage.is_within(MAX_NODE_READ_COUNT, max_node_bytes);
+        let has_capacity =
+            usage.is_within(MAX_NODE_READ_COUNT, max_node_bytes) && !self.is_budget_spent();
         let has_store_capacity = store_usage.is_within(MAX_NODE_READ_COUNT / 2, max_node_bytes / 2);
         let get_priority = |reads: &VecDeque<PendingRead>| {
             reads
@@ -189,7 +210,8 @@ impl ReadQueue {
             &mut self.node_reads
         };
         let read = reads.pop_front_if(|_| has_capacity);
-        read.or_else(|| self.pop_client_read())
+        read.inspect(|read| self.charge_budget(&read.range))
+            .or_else(|| self.pop_client_read())
     }
 
     pub(crate) fn start_read(&mut self, task: TaskId, read: PendingRead, plan: ReadPlan) {

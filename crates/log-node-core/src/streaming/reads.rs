@@ -207,6 +207,11 @@ impl Replica {
         };
         let cached = if range.is_empty() {
             Some(Bytes::new())
+        } else if matches!(purpose, ReadPurpose::Fetch { .. }) {
+            (!context.reads.is_budget_spent())
+                .then(|| self.log.read_cached(context, range.clone()))
+                .flatten()
+                .inspect(|_| context.reads.charge_budget(&range))
         } else if is_live || is_from_node() {
             self.log.read_cached(context, range.clone())
         } else {

@@ -292,6 +292,8 @@ impl Cluster {
                     let session = self.links[&(node, server)];
                     self.nodes[server.0 as usize].handle_requests(now, session, requests);
                 }
+            } else if process.get_resume_delay() == Some(Duration::ZERO) {
+                process.start_iteration(now);
             } else {
                 return output_count > 0;
             }

@@ -68,6 +68,8 @@ pub(super) fn send_request(node: &mut LogNode, timeline: TimelineId, body: Reque
                     body => panic!("expected data, but received {body:?}"),
                 };
             }
+        } else if node.get_resume_delay() == Some(Duration::ZERO) {
+            node.start_iteration(NOW);
         } else {
             return byte_count;
         }
@@ -124,5 +126,31 @@ fn local_stream_passes_hung_streams_of_its_session() {
             total_bytes += byte_count;
         }
         assert_eq!(total_bytes, LOCAL_BYTES);
+    }
+}
+
+#[test]
+fn each_iteration_reads_a_bounded_part_of_the_fetches() {
+    const FETCH_BYTES: u32 = 256 << 10;
+    let mut node = start_session(SessionRole::Peer {
+        node: NODES[1],
+        generation: walbroker_core::Generation(1),
+    });
+    let request = Request {
+        timeline: TIMELINE,
+        body: RequestBody::Fetch(Box::new(Fetch {
+            history: Default::default(),
+            commit_lsn: Lsn(0),
+            end_lsn: Lsn(0),
+            max_bytes: FETCH_BYTES,
+        })),
+    };
+    node.handle_requests(NOW, SESSION, vec![request; 10]);
+    for expected_count in [4, 4, 2] {
+        node.start_iteration(NOW);
+        let actions = std::iter::from_fn(|| node.poll_action());
+        let reads = actions.filter(|action| matches!(action, Action::Read { .. }));
+        assert_eq!(reads.count(), expected_count);
+        assert_eq!(node.get_resume_delay().is_some(), expected_count == 4);
     }
 }

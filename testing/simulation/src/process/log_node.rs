@@ -153,7 +153,8 @@ impl LogNodeProcess {
     }
 
     fn read_clients(&mut self, now: Instant) {
-        let mut is_due = self.unread_batches.values().any(|it| !it.is_empty());
+        let mut is_due = self.unread_batches.values().any(|it| !it.is_empty())
+            || self.node.get_resume_delay() == Some(Duration::ZERO);
         while is_due {
             self.node.start_iteration(now);
             for (&session, batches) in &mut self.unread_batches {

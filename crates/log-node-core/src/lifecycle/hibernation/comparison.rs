@@ -30,8 +30,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A restart loses the ranges that are done, so a slow peer must not cause one.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
-/// A thousand differences among 667,000 replicas take about 20,000 requests, and so 40 round trips.
-const MAX_REQUEST_COUNT: usize = 512;
+/// A thousand differences among 667,000 replicas take about 20,000 requests, and so 160 round trips. The
+/// answers to a whole window delay commits by about 1 ms.
+const MAX_REQUEST_COUNT: usize = 128;
 /// A wiped disk differs in every replica. This rate takes about a fifth of the event loop.
 const MAX_WAKE_UPS_PER_SECOND: f64 = 20_000.0;
 /// Limits the time for which they delay a commit.

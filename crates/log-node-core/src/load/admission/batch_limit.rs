@@ -106,7 +106,9 @@ impl BatchLimit {
         let batch = &mut self.open_batch;
         batch.limit_bytes = limit_bytes.clamp(MIN_BATCH_BYTES, max_bytes);
         batch.is_full |= byte_count >= batch.limit_bytes;
-        batch.limit_bytes.saturating_sub(byte_count)
+        // Catch-up has its own limit. Counted here, it would make writers wait for a replica that they
+        // do not need.
+        (batch.limit_bytes).saturating_sub(byte_count - disk.open_batch.fetched_bytes)
     }
 
     pub(super) fn record_write(&mut self, byte_count: u64, delay: Duration) {
@@ -165,6 +167,17 @@ mod tests {
             limit.record_write(100, Duration::from_millis(5));
         }
         assert_eq!(limit.bytes_per_second, 1e7);
+    }
+
+    #[test]
+    fn fetched_bytes_leave_the_limit_to_clients() {
+        let (mut limit, mut disk) = <(BatchLimit, DiskQueue)>::default();
+        let free_bytes = limit.compute_free_bytes(Instant::ZERO, &disk);
+        (disk.open_batch.byte_count, disk.open_batch.fetched_bytes) = ((8 << 20) + 100, 8 << 20);
+        assert_eq!(
+            limit.compute_free_bytes(Instant::ZERO, &disk),
+            free_bytes - 100
+        );
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub(super) struct Deferral {
     pub(super) time: Instant,
     /// The session's part of one iteration's budget.
     pub(super) share_cost: u64,
-    /// False while the disk is stalled, when waiting for this node would gain nothing.
+    /// False while the disk is stalled or the node is returning, when waiting for this node would gain nothing.
     pub(super) is_awaited: bool,
 }
 

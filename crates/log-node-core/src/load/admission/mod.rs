@@ -37,6 +37,11 @@ const MAX_EXCESS_FACTOR: u64 = 2;
 const TOLERATED_DEBT: f64 = 0.5;
 /// Neither compaction nor a slow consumer stops commits.
 const MIN_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// A writer announces all of its elections to a node that returns, in batches of at least this many. The
+/// backlog of that burst is no overload, and the other replicas commit without this one.
+const MIN_BURST_ELECTION_COUNT: usize = 64;
+/// How long that backlog and the catch-up that follows it may last.
+const RETURN_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 struct Client {
@@ -74,6 +79,8 @@ pub(crate) struct AdmissionController {
     /// Whether this iteration has left a session unread for `node_scheduler`.
     is_saturated: bool,
     has_deferred_sessions: bool,
+    /// Until then, no writer is asked to wait for this node.
+    return_end_time: Instant,
 }
 
 impl AdmissionController {
@@ -115,6 +122,7 @@ impl AdmissionController {
             let Some(Client {
                 tenant,
                 credit: Some(credit),
+                ..
             }) = self.clients.get_mut(&session)
             else {
                 return false;
@@ -163,9 +171,8 @@ impl AdmissionController {
             credit.deferral = Some(Deferral {
                 time: now,
                 share_cost: share_cost.max(MIN_BATCH_BYTES),
-                is_awaited: disk
-                    .get_write_start()
-                    .is_none_or(|start| now - start < WAIT_DURATION),
+                is_awaited: now >= self.return_end_time
+                    && (disk.get_write_start()).is_none_or(|start| now - start < WAIT_DURATION),
             });
             self.changed_sessions.push(session);
         }
@@ -199,7 +206,15 @@ impl AdmissionController {
     }
 
     /// Charges a batch that the node has handled. Refused appends count too, so no credit is lost.
-    pub(crate) fn charge_requests(&mut self, session: SessionId, counts: RequestCounts) {
+    pub(crate) fn charge_requests(
+        &mut self,
+        now: Instant,
+        session: SessionId,
+        counts: RequestCounts,
+    ) {
+        if counts.election_count >= MIN_BURST_ELECTION_COUNT {
+            self.return_end_time = now + RETURN_DURATION;
+        }
         let totals = std::mem::take(&mut self.totals);
         let client = self.clients.entry(session).or_default();
         client.tenant = totals.tenant.unwrap_or(client.tenant);
@@ -302,6 +317,7 @@ pub(crate) struct RequestCounts {
     /// The appends with data.
     append_count: usize,
     byte_count: usize,
+    election_count: usize,
 }
 
 impl RequestCounts {
@@ -315,7 +331,36 @@ impl RequestCounts {
                 counts.append_count += usize::from(!append.data.is_empty());
                 counts.byte_count += append.data.len();
             }
+            counts.election_count += usize::from(matches!(request.body, RequestBody::Elected(_)));
         }
         counts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writers_wait_for_a_saturated_node_only_after_their_announcements() {
+        let (mut admission, disk) = <(AdmissionController, DiskQueue)>::default();
+        let session = SessionId(0);
+        admission.enable_credit(session, None);
+        // Both times start a period in which an overloaded node asks its writers to wait.
+        for (millis, election_count, expected_wait_millis) in [(0, 500, 0), (2100, 10, 50)] {
+            let now = Instant::ZERO + Duration::from_millis(millis);
+            admission.start_iteration(now, &disk);
+            while admission.request_read(now, session, &disk) {
+                let counts = RequestCounts {
+                    request_count: 1000,
+                    append_count: 1000,
+                    byte_count: 1000,
+                    election_count,
+                };
+                admission.charge_requests(now, session, counts);
+            }
+            let (_, credit) = admission.poll_credit(now).unwrap();
+            assert_eq!(credit.wait_millis, expected_wait_millis);
+        }
     }
 }

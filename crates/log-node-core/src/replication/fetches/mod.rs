@@ -15,6 +15,9 @@ const MAX_URGENT_COUNT: usize = 1024;
 /// With a round trip of 20 ms between busy nodes, 6,667 replicas catch up in about 1.5 s. A larger
 /// window takes the processors from commits, and a smaller one leaves a second failure unprotected.
 const MAX_DEFERRED_COUNT: usize = 96;
+/// With their replies, these take about 1 ms of an iteration, for which every commit waits. A window that
+/// started at once would also return at once.
+const MAX_ITERATION_COUNT: usize = 96;
 
 /// Urgent fetches start in order of arrival, and first those that a client waits for. Deferred ones are small, and nothing waits for them.
 ///
@@ -29,6 +32,8 @@ pub(crate) struct FetchQueue {
     waiting_deferred: BTreeSet<(NodeId, TimelineId)>,
     active_deferred: FxHashSet<TimelineId>,
     last_deferred: (NodeId, TimelineId),
+    /// The fetches that have left a queue in this iteration of the driver.
+    iteration_count: usize,
 }
 
 impl FetchQueue {
@@ -41,7 +46,17 @@ impl FetchQueue {
             waiting_deferred: BTreeSet::new(),
             active_deferred: FxHashSet::default(),
             last_deferred: (node, TimelineId::from(0)),
+            iteration_count: 0,
         }
+    }
+
+    pub(crate) fn renew_budget(&mut self) {
+        self.iteration_count = 0;
+    }
+
+    /// Returns whether further fetches wait for [`Self::renew_budget`].
+    pub(crate) fn is_budget_spent(&self) -> bool {
+        self.iteration_count >= MAX_ITERATION_COUNT
     }
 
     pub(super) fn push_urgent(&mut self, timeline: TimelineId, is_requested: bool) {
@@ -59,8 +74,13 @@ impl FetchQueue {
     }
 
     pub(crate) fn pop_urgent(&mut self) -> Option<TimelineId> {
+        if self.is_budget_spent() {
+            return None;
+        }
         let requested = self.requested.pop_front_if(|_| self.urgent.has_capacity());
-        requested.or_else(|| self.urgent.pop_admissible())
+        let timeline = requested.or_else(|| self.urgent.pop_admissible())?;
+        self.iteration_count += 1;
+        Some(timeline)
     }
 
     pub(super) fn start_urgent(&mut self, donor: NodeId, timeline: TimelineId, byte_count: u64) {
@@ -78,7 +98,7 @@ impl FetchQueue {
     }
 
     pub(crate) fn pop_deferred(&mut self) -> Option<TimelineId> {
-        if self.active_deferred.len() >= MAX_DEFERRED_COUNT {
+        if self.active_deferred.len() >= MAX_DEFERRED_COUNT || self.is_budget_spent() {
             return None;
         }
         let mut later = self
@@ -86,6 +106,7 @@ impl FetchQueue {
             .range((Excluded(self.last_deferred), Unbounded));
         self.last_deferred = *later.next().or(self.waiting_deferred.first())?;
         self.waiting_deferred.remove(&self.last_deferred);
+        self.iteration_count += 1;
         Some(self.last_deferred.1)
     }
 

@@ -83,7 +83,13 @@ impl LaggingNode {
         if self.node.poll_write_batch().is_some() {
             self.node.handle_write_synced(NOW, DISK_USAGE);
         }
-        while self.node.poll_action().is_some() {}
+        loop {
+            self.node.start_iteration(self.node.context.now);
+            while self.node.poll_action().is_some() {}
+            if self.node.get_resume_delay().is_none() {
+                break;
+            }
+        }
         while let Some((peer, command)) = self.node.links_mut().poll_command() {
             let LinkCommand::Send(requests) = command else {
                 continue;
@@ -225,4 +231,20 @@ fn fetch_that_a_client_waits_for_goes_first() {
     }
     let order = Vec::from_iter(std::iter::from_fn(|| queue.pop_urgent()));
     assert_eq!(order, [2, 4, 1, 3].map(TimelineId::from));
+}
+
+#[test]
+fn each_iteration_starts_a_bounded_number_of_fetches() {
+    let mut queue = FetchQueue::new(NODE, u64::MAX);
+    for number in 0..2 * MAX_ITERATION_COUNT as u128 + 1 {
+        queue.push_urgent(number.into(), number % 2 == 0);
+    }
+    for expected_count in [MAX_ITERATION_COUNT, MAX_ITERATION_COUNT, 1] {
+        queue.renew_budget();
+        assert_eq!(
+            std::iter::from_fn(|| queue.pop_urgent()).count(),
+            expected_count
+        );
+        assert_eq!(queue.is_budget_spent(), expected_count > 1);
+    }
 }
