@@ -59,6 +59,22 @@ def test_subscription_starts_at_its_lsn(client, timeline):
     assert (chunk, chunk.end_lsn) == ((2, b"cord"), 6)
 
 
+def test_branch_inherits_the_log_below_its_fork(client, timeline):
+    client.open_writer(timeline).append(b"shared, parent")
+    for fork, expected in [
+        ({"lsn": 0}, b""),
+        ({"lsn": 8}, b"shared, "),
+        ({}, b"shared, parent"),
+        ({"time": datetime(2000, 1, 1, tzinfo=UTC)}, b""),
+    ]:
+        branch = client.create_branch(timeline, **fork)
+        assert branch.fork_lsn == len(expected)
+        assert client.create_branch(timeline, branch.timeline, **fork) == branch
+        assert client.describe_timeline(branch.timeline).parent == timeline
+        client.open_writer(branch.timeline).append(b"child")
+        assert read_bytes(client, branch.timeline) == expected + b"child"
+
+
 def test_later_writer_fences_the_earlier_one(client, timeline):
     first = client.open_writer(timeline)
     first.append(b"first")

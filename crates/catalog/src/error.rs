@@ -87,7 +87,9 @@ pub enum CatalogError {
         "timeline {0} holds PostgreSQL's WAL, and cannot be branched: recover a base backup to that point, and run `walbroker postgres init` for the new server"
     )]
     PostgresBranch(TimelineId),
-    #[error("id {0} has the format of a PostgreSQL timeline, so a branch cannot have it")]
+    #[error(
+        "at this fork, the id {0} would mark the branch as a PostgreSQL timeline: choose another id"
+    )]
     PostgresBranchId(TimelineId),
     #[error("a branch cannot have a page server, which would lack the parent's pages")]
     PageServerBranch,

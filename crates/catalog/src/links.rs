@@ -26,6 +26,8 @@ impl TimelineSpec {
             && matches!(self.consumer, ConsumerSpec::External(_))
             && self.segment_size.to_bytes() >= 1 << 20
             && self.start_lsn > Lsn(0)
+            // A branch's random id can have that format.
+            && self.segment_size.round_down(self.start_lsn) == self.start_lsn
     }
 }
 

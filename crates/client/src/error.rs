@@ -83,6 +83,15 @@ pub enum ClientError {
         timeout: Duration,
         causes: ReplicaErrors,
     },
+    #[error(
+        "no replica has put timeline {timeline} up to LSN {lsn} into the object store within {timeout:?}: {causes}"
+    )]
+    NotStored {
+        timeline: TimelineId,
+        lsn: Lsn,
+        timeout: Duration,
+        causes: ReplicaErrors,
+    },
     #[error("LSN {lsn} is above the end of the committed log of timeline {timeline}, {commit_lsn}")]
     AfterEnd {
         timeline: TimelineId,
@@ -113,6 +122,7 @@ impl ClientError {
             | Self::NoCheckpoint(_)
             | Self::NoAnswer(_)
             | Self::NoQuorum { .. }
+            | Self::NotStored { .. }
             | Self::CommitPending { .. }
             | Self::Unreadable { .. } => true,
             _ => false,

@@ -1,5 +1,6 @@
 //! Client library of walbroker.
 
+mod branches;
 mod catalog;
 mod client;
 mod clock;
@@ -20,6 +21,7 @@ mod sessions;
 mod subscription;
 mod writer;
 
+pub use branches::{BranchRequest, CreatedBranch, ForkPoint};
 pub use client::{Client, ClientSettings};
 #[cfg(feature = "clap")]
 pub use consumer::ConsumerArguments;

@@ -118,7 +118,7 @@ async fn check_timeline(
     }
     let mut request = FindMissingSegmentRequest {
         timeline: spec.id.to_string(),
-        start_index: catalog.get_first_segment(&spec).0,
+        start_index: catalog.get_first_own_segment(&spec).0,
         end_index: spec.segment_size.get_index(trimmed_lsn).0,
     };
     let mut has_substitute = false;

@@ -1,6 +1,7 @@
 //! The gateway: serves `gateway.proto` with the client library, on behalf of many tenants.
 
 mod access;
+mod branches;
 mod calls;
 mod contact;
 mod failures;

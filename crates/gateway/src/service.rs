@@ -10,12 +10,12 @@ use walbroker_core::flow::{Account, MemoryBudget, Reservation};
 use walbroker_proto::gateway::{Failure, MAX_MESSAGE_BYTES, Reason};
 use walbroker_proto::v1::gateway_server::{Gateway, GatewayServer};
 use walbroker_proto::v1::{
-    AppendBatch, AppendRequest, AppendResponse, AppendResults, CreateTimelineRequest,
-    DescribeTimelineRequest, ExpireLogRequest, ExpireLogResponse, FindLsnRequest, FindLsnResponse,
-    GetRetentionPolicyResponse, Hold, HoldRequest, OpenTimelineRequest, OpenTimelineResponse,
-    PingRequest, PingResponse, ReadRequest, ReadResponse, ReleaseHoldResponse, RetentionScope,
-    SetRetentionPolicyRequest, SetRetentionPolicyResponse, SubscribeRequest, SubscribeResponse,
-    TimelineDescription,
+    AppendBatch, AppendRequest, AppendResponse, AppendResults, CreateBranchRequest,
+    CreateBranchResponse, CreateTimelineRequest, DescribeTimelineRequest, ExpireLogRequest,
+    ExpireLogResponse, FindLsnRequest, FindLsnResponse, GetRetentionPolicyResponse, Hold,
+    HoldRequest, OpenTimelineRequest, OpenTimelineResponse, PingRequest, PingResponse, ReadRequest,
+    ReadResponse, ReleaseHoldResponse, RetentionScope, SetRetentionPolicyRequest,
+    SetRetentionPolicyResponse, SubscribeRequest, SubscribeResponse, TimelineDescription,
 };
 use walbroker_proto::{Routes, SessionRequests, Transport, create_stream_response};
 use walbroker_service::ServiceContext;
@@ -131,6 +131,15 @@ impl Gateway for Service {
     ) -> Result<Response<TimelineDescription>, Status> {
         let caller = self.admit_call(&request, Access::Create)?;
         let creation = self.create_or_find_timeline(&caller, request.into_inner());
+        Ok(Response::new(self.contact.run_call(creation).await?))
+    }
+
+    async fn create_branch(
+        &self,
+        request: Request<CreateBranchRequest>,
+    ) -> Result<Response<CreateBranchResponse>, Status> {
+        let caller = self.admit_call(&request, Access::Create)?;
+        let creation = self.create_or_find_branch(&caller, request.into_inner());
         Ok(Response::new(self.contact.run_call(creation).await?))
     }
 

@@ -38,6 +38,9 @@ impl Service {
         Ok(TimelineDescription {
             holds: holds.collect(),
             archive_start_lsn: catalog.get_archive_start_lsn(spec).0,
+            parent: catalog
+                .get_branch(spec.id)
+                .map(|branch| branch.parent.to_string()),
             ..description
         })
     }
@@ -55,7 +58,12 @@ impl Service {
             Err(error) => error,
         };
         match self.find_timeline(caller, &request.id.to_string()).await {
-            Ok(spec) if has_parameters(&spec, &request) => self.describe_spec(&spec).await,
+            Ok(spec)
+                if has_parameters(&spec, &request)
+                    && catalog.get_catalog().get_branch(spec.id).is_none() =>
+            {
+                self.describe_spec(&spec).await
+            }
             Ok(_) => Err(Failure::new(
                 Reason::TimelineExists,
                 format_args!(
@@ -122,5 +130,6 @@ fn build_description(spec: &TimelineSpec, commit_lsn: Lsn) -> TimelineDescriptio
         is_postgres: spec.is_postgres(),
         holds: Vec::new(),
         archive_start_lsn: spec.start_lsn.0,
+        parent: None,
     }
 }

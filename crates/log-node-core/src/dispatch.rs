@@ -550,6 +550,9 @@ fn dispatch_request(
             replica.treat_damaged_disk_as_rebooted(context);
             replica.send_state(context, session, ReplyBody::State)
         }
+        (RequestBody::Archive(lsn), SessionRole::Client { tenant: None }) => {
+            replica.handle_archive(context, session, lsn)?
+        }
         (RequestBody::ReportLoss(lsn), SessionRole::Peer { .. }) => {
             replica.record_loss(context, lsn);
             replica.send_state(context, session, ReplyBody::State)

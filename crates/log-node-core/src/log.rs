@@ -25,6 +25,7 @@ pub(super) struct Log {
     /// The bytes below it are in uploaded segments.
     retained_lsn: Lsn,
     /// The first byte on the disk. Those from `retained_lsn` on are offloaded, and lie in one segment.
+    /// So are those that a branch has inherited in the segment of its fork.
     start_lsn: Lsn,
     /// The offloaded bytes that an earlier release has stored in tail objects. All others are in
     /// partial segments.
@@ -60,7 +61,7 @@ impl Log {
         Self {
             timeline: spec.id,
             index,
-            retained_lsn: retained_lsn.unwrap_or(range.start),
+            retained_lsn: retained_lsn.unwrap_or(spec.segment_size.round_down(range.start)),
             start_lsn: range.start,
             extents,
             flush_lsn: range.end,

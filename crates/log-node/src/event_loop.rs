@@ -382,8 +382,8 @@ impl EventLoop {
         match action {
             Action::Read { task, plan } => {
                 if !self.read_batch.try_add_read(task, &plan) {
-                    let (store, now) = (self.catalog.get_store(), self.clock.now());
-                    let blocks = self.prefetcher.take_blocks(store, now, &plan);
+                    let now = self.clock.now();
+                    let blocks = self.prefetcher.take_blocks(&self.catalog, now, &plan);
                     self.start_task(|storage| storage.read_log(task, plan, blocks));
                 } else if self.read_batch.is_full() {
                     self.start_read_batch();

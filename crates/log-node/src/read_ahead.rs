@@ -13,7 +13,7 @@ use walbroker_core::Instant;
 use walbroker_core::flow::{Account, MemoryBudget};
 use walbroker_core::links::{HedgePolicy, HedgeSettings};
 use walbroker_log_node_core::{Block, ReadAhead, ReadPart, ReadPlan};
-use walbroker_remote_store::RemoteStore;
+use walbroker_remote_store::CatalogClient;
 
 const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
     min_delay: Duration::from_millis(40),
@@ -85,16 +85,21 @@ impl Prefetcher {
     /// Takes the blocks of `plan`, and requests those that follow it.
     pub(crate) fn take_blocks(
         &mut self,
-        store: &RemoteStore,
+        catalog: &CatalogClient,
         now: Instant,
         plan: &ReadPlan,
     ) -> PrefetchedBlocks {
         PrefetchedBlocks(self.read_ahead.handle_read(now, plan, |range| {
-            let (store, timeline, segment_size) = (store.clone(), plan.timeline, plan.segment_size);
-            let hedger = self.hedger.clone();
+            let (store, timeline, segment_size) = (
+                catalog.get_store().clone(),
+                plan.timeline,
+                plan.segment_size,
+            );
+            let (hedger, catalog) = (self.hedger.clone(), catalog.get_catalog());
             let task = AbortOnDropHandle::new(tokio::spawn(async move {
+                let log = store.get_stored_log(&catalog, timeline, segment_size);
                 let read_block = || {
-                    let read = store.read_segment_range(timeline, segment_size, range.clone());
+                    let read = log.read_segment_range(range.clone());
                     store.run_confirmed(read).map(Result::ok)
                 };
                 hedger

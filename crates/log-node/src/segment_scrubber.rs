@@ -130,7 +130,7 @@ impl SegmentScrubber {
             if let Some((timeline, range)) = queue.last_mut() {
                 let catalog = self.catalog.get_catalog();
                 range.start = catalog.get_timeline(*timeline).map_or(range.end, |spec| {
-                    range.start.max(catalog.get_first_segment(&spec))
+                    range.start.max(catalog.get_first_own_segment(&spec))
                 });
                 if !range.is_empty()
                     && store

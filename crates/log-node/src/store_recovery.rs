@@ -23,9 +23,9 @@ use walbroker_log_node_core::{
 use walbroker_log_store::LogReader;
 use walbroker_remote_store::keys::format_segment_prefix;
 use walbroker_remote_store::{
-    CreateOutcome, DetachedFile, DetachedFiles, HistoryFile, RemoteStore, StoreError, StoredObject,
-    TailExtents, read_cached_catalog, request_full_sweep, retry_transient, write_cached_catalog,
-    write_incomplete_timelines,
+    CreateOutcome, DetachedFile, DetachedFiles, HistoryFile, RemoteStore, StoreError, StoredLog,
+    StoredObject, TailExtents, read_cached_catalog, request_full_sweep, retry_transient,
+    write_cached_catalog, write_incomplete_timelines,
 };
 
 use crate::LogNodeSettings;
@@ -196,7 +196,12 @@ async fn exchange_summaries(
         .iter_timelines()
         .filter(|spec| spec.membership.contains(node));
     let (mut replicas, mut peers) = (BTreeMap::new(), BTreeSet::new());
-    for replica in specs.map(StoredReplica::new).chain(stored_replicas) {
+    for mut replica in specs.map(StoredReplica::new).chain(stored_replicas) {
+        replica.add_fork(
+            catalog
+                .find_highest_fork(replica.spec.id)
+                .unwrap_or_default(),
+        );
         peers.extend(replica.spec.membership.iter_peers(node));
         replicas.insert(replica.spec.id, replica);
     }
@@ -338,11 +343,11 @@ impl Uploader {
         let prefix = format_segment_prefix(timeline);
         let listing = retry_transient(|| self.store.list_objects(&prefix)).await?;
         let mut recovery = StoreRecovery::default();
-        let indexes = catalog.get_first_segment(&replica.spec).0
+        let indexes = catalog.get_first_own_segment(&replica.spec).0
             ..=segment_size.get_index(replica.get_recovery_end_lsn()).0;
         let mut results = stream::iter(indexes.map(SegmentIndex))
             .map(|index| {
-                self.recover_segment(replica, index, &listing)
+                self.recover_segment(catalog, replica, index, &listing)
                     .map_ok(move |outcome| (index, outcome))
             })
             .buffered(MAX_PARALLEL_REQUESTS);
@@ -354,6 +359,7 @@ impl Uploader {
 
     async fn recover_segment(
         &self,
+        catalog: &Catalog,
         replica: &StoredReplica,
         index: SegmentIndex,
         listing: &[StoredObject],
@@ -388,7 +394,15 @@ impl Uploader {
             }
         }
         let _permit = self.upload_permits.acquire().await?;
-        let gaps = self.find_lost_ranges(replica, &range, gaps).await?;
+        let log = self.store.get_stored_log(catalog, timeline, segment_size);
+        // The recovery of the parent's replicas may still store these, and the node then uploads.
+        let inherited = range.start..replica.spec.start_lsn.max(range.start);
+        let inherited_gaps = retry_transient(|| log.list_gaps(inherited.clone())).await?;
+        let gaps = [
+            inherited_gaps,
+            self.find_lost_ranges(replica, &range, gaps).await?,
+        ]
+        .concat();
         let has_prefix = gaps
             .iter()
             .all(|gap| gap.start >= replica.committed_range.start);
@@ -409,7 +423,7 @@ impl Uploader {
             self.store_needed_range(replica, &range).await?;
             return Ok(SegmentOutcome::Unproven);
         }
-        let data = self.read_segment(replica, range).await?;
+        let data = self.read_segment(log, replica, range).await?;
         match retry_transient(|| self.store.upload_segment(timeline, index, data.clone())).await {
             Err(error @ StoreError::Mismatch { .. }) => anyhow::bail!(
                 "{error}. This disk has the committed bytes: delete that object, and repeat the recovery"
@@ -459,6 +473,7 @@ impl Uploader {
 
     async fn read_segment(
         &self,
+        log: StoredLog<'_>,
         replica: &StoredReplica,
         range: Range<Lsn>,
     ) -> anyhow::Result<Bytes> {
@@ -470,8 +485,7 @@ impl Uploader {
         if disk_lsn == range.start {
             return Ok(suffix);
         }
-        let partials = self.store.get_partials(spec.id, spec.segment_size);
-        let prefix = retry_transient(|| partials.read_range(range.start..disk_lsn)).await?;
+        let prefix = retry_transient(|| log.read_partial_range(range.start..disk_lsn)).await?;
         Ok([prefix, suffix].concat().into())
     }
 

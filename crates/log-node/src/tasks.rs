@@ -213,9 +213,9 @@ impl Storage {
         Ok(match part {
             ReadPart::Segment(range) => {
                 // A segment's checksums also pass in a copy that another fleet has changed.
-                let read = self
-                    .remote
-                    .read_segment_range(timeline, plan.segment_size, range);
+                let catalog = self.catalog.get_catalog();
+                let log = (self.remote).get_stored_log(&catalog, timeline, plan.segment_size);
+                let read = log.read_segment_range(range);
                 self.remote.run_confirmed(read).await?
             }
             ReadPart::Partial(range) => self.read_partial_range(plan, range).await?,

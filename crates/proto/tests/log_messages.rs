@@ -103,6 +103,7 @@ impl Samples {
             is_empty_after_loss: self.get_flag(1),
             partial_start_lsn: Lsn(claim),
             partial_end_lsn: Lsn(counter),
+            stored_lsn: Lsn(counter),
             opened_term: Term(self.numbers[0]),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }

@@ -3,6 +3,7 @@
 //! Only a tombstone, an `archive_start_lsn` or [`NodeState::Removed`] permits a deletion, never absence
 //! from the catalog. None is revoked while a node runs, so a stale or paused collector deletes nothing
 //! that is needed. They hold only for a store that has their batch, which each round checks first.
+//! A deleted timeline's objects stay while the catalog retains their log for a branch.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use itertools::Itertools;
 use tokio::time::{sleep, timeout};
-use walbroker_catalog::{Catalog, NodeState};
+use walbroker_catalog::{Catalog, NodeState, RetainedLog};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_retention_core::{Garbage, Sweep};
@@ -19,7 +20,7 @@ use walbroker_retention_core::{Garbage, Sweep};
 use crate::catalog::{SweepOutcome, SweepQueue};
 use crate::keys::{
     SEGMENTS_PREFIX, TAILS_PREFIX, TIMES_PREFIX, format_segment_key, format_segment_prefix,
-    parse_partial_key,
+    parse_partial_key, parse_segment_key,
 };
 use crate::{CatalogClient, CatalogScope, RemoteStore, StoreError};
 
@@ -90,13 +91,18 @@ impl CatalogClient {
         let had_pending_upload = store.get_pending_uploads().contains(timeline);
         let deletion = async {
             position_check.await?;
-            store
-                .delete_garbage(&catalog, sweep.garbage)
-                .map_err(Arc::new)
-                .await
+            // A restart can restore a sweep before the catalog has its deletion, and the last branches.
+            if sweep.garbage == Garbage::DeletedTimeline(timeline)
+                && catalog.get_scope() == CatalogScope::All
+                && !(store.load_tombstones(&catalog, vec![timeline]).await?).is_deleted(timeline)
+            {
+                return Ok(None);
+            }
+            Ok::<_, Arc<StoreError>>(Some(store.delete_garbage(&catalog, sweep.garbage).await?))
         };
         let outcome = match deletion.await {
-            Ok(_) => SweepOutcome::Finished {
+            Ok(None) => SweepOutcome::Failed,
+            Ok(Some(_)) => SweepOutcome::Finished {
                 has_pending_upload: had_pending_upload
                     || store.get_pending_uploads().contains(timeline),
             },
@@ -225,6 +231,15 @@ fn is_expired(catalog: &Catalog, key: &str) -> bool {
     })
 }
 
+/// Returns whether a branch may read `key`, an object of the deleted timeline whose log is `retained`.
+fn is_retained(retained: &RetainedLog, key: &str) -> bool {
+    let segment_key = key.split_once('.').map_or(key, |(stem, _)| stem);
+    let segment = parse_segment_key(segment_key).map(|(_, index)| index);
+    let range = segment.map(|index| retained.segment_size.get_range(index));
+    let range = range.or_else(|| Some(parse_partial_key(key)?.1));
+    range.is_none_or(|range| retained.needs_object(&range))
+}
+
 impl RemoteStore {
     /// Returns the garbage to which some of the sorted `keys` belong.
     async fn find_garbage(
@@ -249,6 +264,7 @@ impl RemoteStore {
         garbage: Garbage,
     ) -> Result<usize, StoreError> {
         let prefix = format_segment_prefix(garbage.get_timeline());
+        let retained = catalog.get_retained_log(garbage.get_timeline());
         let (mut start_key, mut object_count) = (format!("{prefix}0"), 0);
         loop {
             let mut page = self.list_page(&prefix, &start_key).await?;
@@ -258,13 +274,15 @@ impl RemoteStore {
             }
             let has_more = !page.is_last && page.keys.len() == listed_count;
             start_key = page.keys.last().cloned().unwrap_or_default();
+            page.keys
+                .retain(|key| !retained.is_some_and(|retained| is_retained(retained, key)));
             object_count += page.keys.len();
             self.delete_objects(page.keys).await?;
             if !has_more {
                 break;
             }
         }
-        if let Garbage::DeletedTimeline(_) = garbage {
+        if let (Garbage::DeletedTimeline(_), None) = (garbage, retained) {
             self.remove_directory(&prefix).await?;
         }
         Ok(object_count)

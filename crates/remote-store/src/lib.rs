@@ -75,6 +75,7 @@ cfg_if::cfg_if! {
         mod suspension;
         mod tails;
         mod time_windows;
+        mod timeline_reads;
         mod upload_checksums;
         mod write_counter;
 
@@ -95,6 +96,7 @@ cfg_if::cfg_if! {
         pub use store::{CreateOutcome, RemoteStore, StoredObject};
         pub use suspension::Suspension;
         pub use tails::TailExtents;
+        pub use timeline_reads::StoredLog;
         pub use write_counter::SavedCounter;
     }
 }

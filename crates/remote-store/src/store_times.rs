@@ -4,7 +4,8 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use object_store::PutOptions;
-use walbroker_core::{NodeId, TimelineId};
+use walbroker_catalog::{Catalog, TimelineSpec};
+use walbroker_core::NodeId;
 use walbroker_retention_core::SegmentSearch;
 
 use crate::keys::{PROBES_PREFIX, format_segment_key};
@@ -25,11 +26,13 @@ impl RemoteStore {
     /// Completes `search`, with one small read per step.
     pub async fn search_segments(
         &self,
-        timeline: TimelineId,
+        catalog: &Catalog,
+        spec: &TimelineSpec,
         search: &mut SegmentSearch,
     ) -> Result<(), StoreError> {
         while let Some(index) = search.get_next_segment() {
-            let key = format_segment_key(timeline, index);
+            let owner = catalog.find_segment_owner(spec.id, spec.segment_size, index);
+            let key = format_segment_key(owner, index);
             search.record_time(self.read_modification_time(&key).await?);
         }
         Ok(())

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use walbroker_catalog::{Batch, Catalog, TimelineSpec};
+use walbroker_core::progress::NodeRole;
 use walbroker_core::storage::MAX_PUT_DELAY;
 use walbroker_core::{Instant, NodeId, TimelineId};
 
@@ -32,7 +33,7 @@ const MAX_GARBAGE_COUNT: usize = 1 << 20;
 /// Objects that no reader may need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Garbage {
-    /// Everything of a timeline that has a tombstone.
+    /// Everything of a timeline that has a tombstone, except what its branches read at the time of the sweep.
     DeletedTimeline(TimelineId),
     /// The segments below the timeline's `archive_start_lsn` at the time of the sweep.
     ExpiredLog(TimelineId),
@@ -48,7 +49,8 @@ impl Garbage {
 
 /// Returns what `batch`, the successor of `previous`, gives up of the timelines of `node`, each with
 /// the node's index among the members. `None` is the first member of every timeline in scope, and so
-/// is a former member that `has_uploaded` to it in ignorance of `batch`.
+/// is a former member that `has_uploaded` to it in ignorance of `batch`. A timeline that was deleted
+/// before has no members, so three active nodes take their place when its branches release a part.
 pub fn list_new_garbage(
     node: Option<NodeId>,
     previous: &Catalog,
@@ -63,6 +65,12 @@ pub fn list_new_garbage(
     let deletions = batch.removed_timelines.iter().copied();
     let expiries = batch.tables.archive_starts.iter();
     let expiries = expiries.filter_map(|&(timeline, lsn)| lsn.and(Some(timeline)));
+    let releases = batch.tables.retained_logs.iter();
+    let releases = releases.filter_map(|&(timeline, _)| {
+        previous.get_retained_log(timeline)?;
+        let index = node.map_or(Some(0), |node| find_sweeper_index(previous, timeline, node));
+        Some((Garbage::DeletedTimeline(timeline), index?))
+    });
     deletions
         .map(Garbage::DeletedTimeline)
         .chain(expiries.map(Garbage::ExpiredLog))
@@ -70,7 +78,17 @@ pub fn list_new_garbage(
             let spec = previous.get_timeline(garbage.get_timeline())?;
             Some((garbage, find_index(&spec)?))
         })
+        .chain(releases)
         .collect()
+}
+
+/// Returns the rank of `node` among the three active log nodes with the lowest hashes for `timeline`.
+fn find_sweeper_index(catalog: &Catalog, timeline: TimelineId, node: NodeId) -> Option<usize> {
+    let nodes = catalog.iter_active_nodes(NodeRole::LogNode);
+    let mut nodes = Vec::from_iter(nodes.map(|spec| spec.id));
+    nodes.sort_by_cached_key(|&id| timeline.hash_with_node(id));
+    let mut sweepers = nodes.into_iter().take(LATER_DELAYS.len());
+    sweepers.position(|id| id == node)
 }
 
 /// One attempt, from [`SweepSchedule::start_sweep`].

@@ -15,6 +15,12 @@ from walbroker.v1 import gateway_pb2 as messages
 _MAX_REQUEST_BYTES = 1 << 20
 
 
+def _to_unix_millis(time: datetime) -> int:
+    if time.utcoffset() is None:
+        raise ValueError(f"time must have a time zone: {time!r}")
+    return max((time - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1), 0)
+
+
 class Chunk(NamedTuple):
     """Committed bytes. Their boundaries are unrelated to those of the appends."""
 
@@ -98,6 +104,28 @@ class Client:
         )
         return self._gateways.call_unary("CreateTimeline", request, messages.TimelineDescription)
 
+    def create_branch(
+        self,
+        parent: str,
+        timeline: str | None = None,
+        *,
+        lsn: int | None = None,
+        time: datetime | None = None,
+    ) -> messages.CreateBranchResponse:
+        """Creates a timeline that begins with the log of `parent`, by default with a random id.
+
+        The fork is at `lsn`, at the LSN of `time`, or else at the end of the committed log.
+        """
+        if lsn is not None and time is not None:
+            raise ValueError("lsn and time exclude each other")
+        request = messages.CreateBranchRequest(
+            timeline=secrets.token_hex(16) if timeline is None else timeline,
+            parent=parent,
+            lsn=lsn,
+            unix_millis=None if time is None else _to_unix_millis(time),
+        )
+        return self._gateways.call_unary("CreateBranch", request, messages.CreateBranchResponse)
+
     def describe_timeline(self, timeline: str) -> messages.TimelineDescription:
         """Returns the timeline's parameters, its `commit_lsn` and its holds."""
         request = messages.DescribeTimelineRequest(timeline=timeline)
@@ -145,10 +173,7 @@ class Client:
 
         Without `is_exact`, later bytes may have been committed by then too.
         """
-        if time.utcoffset() is None:
-            raise ValueError(f"time must have a time zone: {time!r}")
-        unix_millis = (time - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1)
-        request = messages.FindLsnRequest(timeline=timeline, unix_millis=max(unix_millis, 0))
+        request = messages.FindLsnRequest(timeline=timeline, unix_millis=_to_unix_millis(time))
         return self._gateways.call_unary("FindLsn", request, messages.FindLsnResponse)
 
     def create_hold(self, timeline: str, name: str, lsn: int) -> messages.Hold:

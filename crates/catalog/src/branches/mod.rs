@@ -12,7 +12,7 @@ mod tests;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use walbroker_core::{FormatLevel, Lsn, SegmentIndex, TimelineId, define_message};
+use walbroker_core::{FormatLevel, Lsn, SegmentIndex, SegmentSize, TimelineId, define_message};
 
 pub(super) use self::pins::PinKey;
 pub use self::pins::RetainedLog;
@@ -28,10 +28,12 @@ pub struct Branch {
     pub parent: TimelineId,
     /// The end of the inherited bytes.
     pub fork_lsn: Lsn,
+    /// See [`Fork::unix_millis`].
+    pub unix_millis: u64,
     /// The parent's first readable LSN at the creation.
     pub(super) first_lsn: Lsn,
     /// The nearest ancestor that has written a byte below `fork_lsn`.
-    source: TimelineId,
+    pub source: TimelineId,
     /// The objects of `source` hold the bytes from here to `fork_lsn`. Its own entry locates earlier ones.
     source_lsn: Lsn,
     /// See [`Branch::get_merge_range`].
@@ -45,6 +47,7 @@ define_message!(Branch {
     source = 4,
     source_lsn = 5,
     merge_lsn = 6,
+    unix_millis = 7,
 });
 
 impl Branch {
@@ -65,6 +68,8 @@ pub struct Fork {
     pub timeline: TimelineId,
     pub parent: TimelineId,
     pub lsn: Lsn,
+    /// A time by which every byte below `lsn` was committed: the requested one, or that of the request.
+    pub unix_millis: u64,
 }
 
 impl Catalog {
@@ -92,14 +97,18 @@ impl Catalog {
         Ok((request, Change::ForkTimeline(fork)))
     }
 
-    /// Returns the timeline whose objects include the complete segment `index` of `spec`.
-    pub fn find_segment_owner(&self, spec: &TimelineSpec, index: SegmentIndex) -> TimelineId {
-        let lsn = spec.segment_size.get_range(index).start;
-        if index >= spec.segment_size.get_index(spec.start_lsn) {
-            return spec.id;
-        }
-        let source = self.find_source(spec.id, lsn);
-        source.map_or(spec.id, |branch| branch.source)
+    /// Returns the timeline whose objects include the complete segment `index` of `timeline`.
+    pub fn find_segment_owner(
+        &self,
+        timeline: TimelineId,
+        segment_size: SegmentSize,
+        index: SegmentIndex,
+    ) -> TimelineId {
+        let range = segment_size.get_range(index);
+        self.get_branch(timeline)
+            .filter(|branch| range.end <= branch.fork_lsn)
+            .and_then(|_| self.find_source(timeline, range.start))
+            .map_or(timeline, |branch| branch.source)
     }
 
     /// Splits `range`, which lies in the incomplete segment of `timeline`, by the timeline whose partial
@@ -150,11 +159,17 @@ impl Catalog {
     ) -> Result<TimelineSpec, CatalogError> {
         let parent = self.require_timeline(fork.parent)?;
         let start_lsn = self.get_archive_start_lsn(&parent);
+        let child = TimelineSpec {
+            id: fork.timeline,
+            start_lsn: fork.lsn,
+            consumer: consumer.unwrap_or(parent.consumer),
+            ..parent
+        };
         if fork.timeline == fork.parent {
             Err(CatalogError::DuplicateTimeline(fork.timeline))
         } else if parent.is_postgres() {
             Err(CatalogError::PostgresBranch(parent.id))
-        } else if fork.timeline.has_postgres_format() {
+        } else if child.is_postgres() {
             Err(CatalogError::PostgresBranchId(fork.timeline))
         } else if !matches!(consumer, Some(ConsumerSpec::External(_))) {
             Err(CatalogError::PageServerBranch)
@@ -181,6 +196,7 @@ impl Catalog {
         let mut branch = Branch {
             parent: parent.id,
             fork_lsn: fork.lsn,
+            unix_millis: fork.unix_millis,
             first_lsn: self.get_archive_start_lsn(&parent),
             source,
             source_lsn,

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use walbroker_core::{Lsn, SegmentSize, TimelineId, define_message};
+use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId, define_message};
 
 use super::Branch;
 use crate::tables::Tables;
@@ -20,11 +20,17 @@ pub(crate) type PinKey = (TimelineId, (Lsn, TimelineId));
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RetainedLog {
     pub segment_size: SegmentSize,
-    /// Every object that overlaps it stays.
     pub range: Range<Lsn>,
 }
 
 define_message!(RetainedLog { segment_size = 1, range = 2 });
+
+impl RetainedLog {
+    /// Returns whether the object that holds `range` must stay.
+    pub fn needs_object(&self, range: &Range<Lsn>) -> bool {
+        range.start < self.range.end && self.range.start < range.end
+    }
+}
 
 impl Tables {
     /// Iterates over the pins on `source`, the lowest first.
@@ -52,6 +58,25 @@ impl Catalog {
     /// Returns what the store must keep of the deleted `timeline`.
     pub fn get_retained_log(&self, timeline: TimelineId) -> Option<&RetainedLog> {
         self.tables.retained_logs.get(&timeline)
+    }
+
+    /// Iterates over the deleted timelines with the complete segments of which they are the owner.
+    pub fn iter_retained_segments(
+        &self,
+    ) -> impl Iterator<Item = (TimelineId, SegmentSize, Range<SegmentIndex>)> {
+        self.tables.retained_logs.iter().map(|(&timeline, log)| {
+            let fork_lsn = self.get_branch(timeline).map(|branch| branch.fork_lsn);
+            let start_lsn = log.range.start.max(fork_lsn.unwrap_or_default());
+            let [start, end] =
+                [start_lsn, log.range.end].map(|lsn| log.segment_size.get_index(lsn));
+            (timeline, log.segment_size, start..end)
+        })
+    }
+
+    /// Returns the highest fork among the branches that read the objects of `timeline`.
+    pub fn find_highest_fork(&self, timeline: TimelineId) -> Option<Lsn> {
+        let pins = self.tables.iter_pins(timeline);
+        pins.map(|(_, fork_lsn)| fork_lsn).max()
     }
 
     /// Returns the first LSN of `timeline` that a branch needs, and that branch. It may be deleted.
@@ -102,18 +127,16 @@ impl Catalog {
             self.tables.branches.remove(&timeline);
             return None;
         };
-        let tables = &mut self.tables;
-        let iter_forks = || tables.iter_pins(timeline).map(|(_, fork_lsn)| fork_lsn);
         // Most branches of a large family share their fork, and the search then ends at once.
-        let previous_end_lsn = tables.retained_logs.get(&timeline).map(|log| log.range.end);
+        let previous_end_lsn = self.get_retained_log(timeline).map(|log| log.range.end);
         let end_lsn = previous_end_lsn
-            .filter(|&end_lsn| iter_forks().any(|fork_lsn| fork_lsn == end_lsn))
-            .or_else(|| iter_forks().max())?;
+            .filter(|&end_lsn| self.tables.iter_pins(timeline).any(|pin| pin.1 == end_lsn))
+            .or_else(|| self.find_highest_fork(timeline))?;
         let retained = RetainedLog {
             segment_size,
             range: start_lsn..end_lsn,
         };
-        tables.retained_logs.insert(timeline, retained);
+        self.tables.retained_logs.insert(timeline, retained);
         Some(start_lsn)
     }
 

@@ -27,6 +27,7 @@ fn build_fork(timeline: u128, parent: u128, lsn: u64) -> Fork {
         timeline: timeline.into(),
         parent: parent.into(),
         lsn: Lsn(lsn),
+        unix_millis: 1,
     }
 }
 
@@ -70,7 +71,8 @@ fn branch_starts_at_its_fork_and_reads_from_the_parents_first_readable_lsn() {
     let spec = catalog.get_timeline(2.into()).unwrap();
     assert_eq!((spec.tenant, spec.start_lsn), (TENANT, Lsn(3000)));
     assert_eq!(catalog.get_archive_start_lsn(&spec), Lsn(1024));
-    let owners = [1, 2].map(|index| catalog.find_segment_owner(&spec, SegmentIndex(index)));
+    let owners = [1, 2]
+        .map(|index| catalog.find_segment_owner(spec.id, spec.segment_size, SegmentIndex(index)));
     assert_eq!(owners, [1.into(), 2.into()]);
     let expected = [(1, 2048..3000), (2, 3000..3010)]
         .map(|(id, range)| (id.into(), Lsn(range.start)..Lsn(range.end)));
@@ -271,7 +273,7 @@ proptest! {
                 let first_lsn = catalog.get_archive_start_lsn(&spec);
                 for lsn in (first_lsn.0..spec.start_lsn.0).step_by(256).map(Lsn) {
                     let owner = if lsn < first_own_lsn {
-                        catalog.find_segment_owner(&spec, spec.segment_size.get_index(lsn))
+                        catalog.find_segment_owner(spec.id, spec.segment_size, spec.segment_size.get_index(lsn))
                     } else {
                         catalog.list_partial_owners(spec.id, lsn..lsn + 1)[0].0
                     };

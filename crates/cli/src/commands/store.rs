@@ -8,12 +8,12 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use walbroker_catalog::{
     Catalog, CatalogPosition, CatalogScope, ConsumerSpec, Listing, NodeSpec, NodeState,
-    TimelineSpec,
+    RetainedLog, TimelineSpec,
 };
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::partial_segments::list_gaps;
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{NodeId, SegmentIndex, ShardId, TimelineId};
+use walbroker_core::{NodeId, SegmentIndex, SegmentSize, ShardId, TimelineId};
 use walbroker_health::TailReference;
 use walbroker_page_core::CheckpointView;
 use walbroker_remote_store::checkpoints::ShardView;
@@ -31,6 +31,8 @@ const MAX_PARALLEL_LOADS: usize = 4;
 const RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(750)];
 /// How often the check of a node follows the tail objects that it has replaced or converted meanwhile.
 const MAX_TAIL_ROUND_COUNT: usize = 5;
+
+type Segment = (TimelineId, SegmentSize, SegmentIndex);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -144,7 +146,11 @@ impl StoreCheck {
             problems.retain(|&(timeline, index, _)| {
                 let is_needed =
                     |spec| index.is_none_or(|index| index >= catalog.get_first_segment(&spec));
+                let is_retained = |log: &RetainedLog| {
+                    index.is_some_and(|index| log.needs_object(&log.segment_size.get_range(index)))
+                };
                 catalog.get_timeline(timeline).is_some_and(is_needed)
+                    || catalog.get_retained_log(timeline).is_some_and(is_retained)
             });
         }
         for (.., problem) in problems {
@@ -293,9 +299,10 @@ impl StoreCheck {
             let ranges = positions.partial_ranges.iter();
             ranges.map(|range| (&positions.spec, range))
         });
+        let catalog = self.client.get_catalog_client().get_catalog();
         let check_range = async |spec: &TimelineSpec, range: &std::ops::Range<_>| {
-            let partials = self.store.get_partials(spec.id, spec.segment_size);
-            match list_gaps(&partials, range.clone()).await?.first() {
+            let log = (self.store).get_stored_log(&catalog, spec.id, spec.segment_size);
+            match log.list_gaps(range.clone()).await?.first() {
                 Some(gap) => anyhow::bail!("no intact object has LSN {} to {}", gap.start, gap.end),
                 None => Ok(()),
             }
@@ -314,50 +321,50 @@ impl StoreCheck {
 
     /// Returns the number of segments.
     async fn check_segments(&self, timelines: &[Positions]) -> u64 {
-        let check_segment = async |spec: &TimelineSpec, index| {
+        let check_segment = async |(timeline, size, index)| {
             repeat_check(async || {
                 self.store
-                    .check_segment_content(spec.id, spec.segment_size, index)
+                    .check_segment_content(timeline, size, index)
                     .await
             })
             .await
         };
         let (mut segment_count, mut unprotected_segments) = (0, Vec::new());
         let catalog = self.client.get_catalog_client().get_catalog();
-        let segments = timelines
-            .iter()
-            .flat_map(|positions| iter_segments(&catalog, positions));
-        let mut results = stream::iter(segments)
-            .map(async |(spec, index)| (spec, index, check_segment(spec, index).await))
+        let mut results = stream::iter(iter_segments(&catalog, timelines))
+            .map(async |segment| (segment, check_segment(segment).await))
             .buffer_unordered(MAX_PARALLEL_REQUESTS);
-        while let Some((spec, index, result)) = results.next().await {
+        while let Some((segment @ (timeline, _, index), result)) = results.next().await {
             segment_count += 1;
             match result {
                 Ok(()) => {}
                 Err(StoreError::MissingChecksums { .. }) if self.arguments.add_checksums => {
-                    unprotected_segments.push((spec, index));
+                    unprotected_segments.push(segment);
                 }
-                Err(error) => self.add_segment_problem(spec.id, index, error.to_string()),
+                Err(error) => self.add_segment_problem(timeline, index, error.to_string()),
             }
         }
         stream::iter(unprotected_segments)
-            .for_each_concurrent(MAX_PARALLEL_LOADS, async |(spec, index)| {
-                let repair = async {
-                    self.add_checksums(spec, index).await?;
-                    anyhow::Ok(check_segment(spec, index).await?)
-                };
-                if let Err(error) = repair.await {
-                    self.add_segment_problem(spec.id, index, error.to_string());
-                }
-            })
+            .for_each_concurrent(
+                MAX_PARALLEL_LOADS,
+                async |segment @ (timeline, _, index)| {
+                    let repair = async {
+                        self.add_checksums(segment).await?;
+                        anyhow::Ok(check_segment(segment).await?)
+                    };
+                    if let Err(error) = repair.await {
+                        self.add_segment_problem(timeline, index, error.to_string());
+                    }
+                },
+            )
             .await;
         segment_count
     }
 
-    async fn add_checksums(&self, spec: &TimelineSpec, index: SegmentIndex) -> anyhow::Result<()> {
-        let key = format_segment_key(spec.id, index);
-        let data = (self.store.read_unverified_segment(&key, spec.segment_size)).await?;
-        self.store.upload_segment(spec.id, index, data).await?;
+    async fn add_checksums(&self, (timeline, size, index): Segment) -> anyhow::Result<()> {
+        let key = format_segment_key(timeline, index);
+        let data = self.store.read_unverified_segment(&key, size).await?;
+        self.store.upload_segment(timeline, index, data).await?;
         Ok(())
     }
 
@@ -405,14 +412,21 @@ impl StoreCheck {
     }
 }
 
-fn iter_segments<'a>(
-    catalog: &Catalog,
-    positions: &'a Positions,
-) -> impl Iterator<Item = (&'a TimelineSpec, SegmentIndex)> {
-    let spec = &positions.spec;
-    let [first, end] = [catalog.get_archive_start_lsn(spec), positions.uploaded_lsn]
-        .map(|lsn| spec.segment_size.get_index(lsn).0);
-    (first..end).map(move |index| (spec, SegmentIndex(index)))
+/// Iterates over the own segments of `timelines`, and those that branches read of deleted timelines.
+fn iter_segments(catalog: &Catalog, timelines: &[Positions]) -> impl Iterator<Item = Segment> {
+    let own_segments = timelines.iter().map(
+        |Positions {
+             spec, uploaded_lsn, ..
+         }| {
+            let indexes =
+                catalog.get_first_own_segment(spec)..spec.segment_size.get_index(*uploaded_lsn);
+            (spec.id, spec.segment_size, indexes)
+        },
+    );
+    let ranges = own_segments.chain(catalog.iter_retained_segments());
+    ranges.flat_map(|(timeline, size, indexes)| {
+        (indexes.start.0..indexes.end.0).map(move |index| (timeline, size, SegmentIndex(index)))
+    })
 }
 
 async fn repeat_check<T, E>(run_check: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {

@@ -27,6 +27,8 @@ pub enum Query {
     ReportLoss(Lsn),
     /// See [`RequestBody::AcceptDamage`].
     AcceptDamage,
+    /// See [`RequestBody::Archive`].
+    Archive(Lsn),
     /// Reads at most [`MAX_CHUNK_BYTES`], whatever `max_bytes` is.
     Read {
         lsn: Lsn,
@@ -203,6 +205,7 @@ impl Calls {
                         }
                         Query::ResumeFromStore(start) => RequestBody::ResumeFromStore(start),
                         Query::ReportLoss(lsn) => RequestBody::ReportLoss(lsn),
+                        Query::Archive(lsn) => RequestBody::Archive(lsn),
                         Query::AcceptDamage => RequestBody::AcceptDamage,
                         Query::Read { lsn, .. } => RequestBody::Read(Read {
                             request_id: session.last_request_id,

@@ -3,6 +3,7 @@
 //! The driver starts operations, passes on link events, calls [`Reader::advance_operations`] after
 //! either and at [`Reader::get_deadline`], and takes the results from [`Reader::poll_result`].
 
+mod archival;
 mod calls;
 mod commit_search;
 mod range_read;
@@ -21,6 +22,7 @@ use walbroker_core::links::{HedgePolicy, LinkEvent, Links};
 use walbroker_core::protocol::{Alarm, Refusal};
 use walbroker_core::{Instant, Lsn, NodeId, TimelineId};
 
+use self::archival::Archival;
 pub use self::calls::{Answer, Query};
 use self::calls::{Call, Calls, Reply};
 use self::commit_search::CommitSearch;
@@ -41,6 +43,9 @@ pub enum Operation {
     FindSealedEnd,
     /// Yields [`Outcome::Data`] with exactly these bytes, once a replica knows them to be committed.
     ReadRange(Range<Lsn>),
+    /// Yields [`Outcome::Stored`] once the log below this LSN is committed, and a branch can read it
+    /// from the object store. It needs a session without a tenant.
+    Archive(Lsn),
 }
 
 /// The result of a successful [`Operation`].
@@ -49,6 +54,7 @@ pub enum Outcome {
     Answer(Answer),
     CommitLsn(Lsn),
     Data(Bytes),
+    Stored,
 }
 
 /// Why one replica has not completed a request.
@@ -96,6 +102,7 @@ enum Procedure {
     Query(NodeId, Query),
     FindCommit(CommitSearch),
     ReadRange(RangeRead),
+    Archive(Archival),
 }
 
 /// What all procedures keep.
@@ -207,6 +214,7 @@ impl Reader {
             Operation::FindCommit => Procedure::FindCommit(CommitSearch::default()),
             Operation::FindSealedEnd => Procedure::FindCommit(CommitSearch::for_seal()),
             Operation::ReadRange(range) => Procedure::ReadRange(RangeRead::new(range)),
+            Operation::Archive(lsn) => Procedure::Archive(Archival::new(lsn)),
         };
         let state = OperationState {
             id,
@@ -351,6 +359,9 @@ impl Procedure {
             (Self::ReadRange(read), reply) => read
                 .run_step(context, &find_spec()?.membership, reply)?
                 .map(Outcome::Data),
+            (Self::Archive(archival), reply) => archival
+                .run_step(context, &find_spec()?.membership, reply)?
+                .then_some(Outcome::Stored),
         })
     }
 }

@@ -1,5 +1,6 @@
 //! The client of gateways, which needs no access to log nodes or the object store.
 
+mod branches;
 mod buffer;
 mod connections;
 mod holds;

@@ -116,6 +116,23 @@ impl LogReader {
             .await
     }
 
+    /// Returns once the log below `lsn` is committed, and a branch can read it from the object store.
+    pub(crate) async fn archive_log(
+        &self,
+        timeline: TimelineId,
+        lsn: Lsn,
+    ) -> Result<(), ClientError> {
+        let build_error = |causes| ClientError::NotStored {
+            timeline,
+            lsn,
+            timeout: self.0.timeout,
+            causes,
+        };
+        self.run_on_members(timeline, Operation::Archive(lsn), build_error)
+            .await
+            .map(drop)
+    }
+
     pub(crate) fn get_feeds(&self) -> &FeedRegistry {
         &self.0.feeds
     }

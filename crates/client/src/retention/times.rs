@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use tokio::time::timeout;
 use tonic::{Code, Status};
+use walbroker_catalog::TimelineSpec;
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_proto::v1::FindLsnRequest;
 
@@ -42,7 +43,35 @@ impl Client {
         timeline: TimelineId,
         time: SystemTime,
     ) -> Result<TimeLsn, ClientError> {
-        let spec = self.find_timeline(timeline).await?;
+        let mut spec = self.find_timeline(timeline).await?;
+        let (catalog, mut max_lsn) = (self.get_catalog_client(), Lsn(u64::MAX));
+        let first_lsn = catalog.get_catalog().get_archive_start_lsn(&spec);
+        // Before its fork, a branch has the log of its source.
+        while let Some(branch) = catalog.get_catalog().get_branch(spec.id)
+            && to_unix_millis(time) < branch.unix_millis
+        {
+            max_lsn = max_lsn.min(branch.fork_lsn);
+            spec = match self.find_timeline(branch.source).await {
+                Err(ClientError::Catalog(_)) => {
+                    let (lsn, is_exact) = (first_lsn.min(max_lsn), false);
+                    return Ok(TimeLsn { lsn, is_exact });
+                }
+                result => result?,
+            };
+        }
+        let answer = self.query_members(&spec, time).await?;
+        Ok(TimeLsn {
+            lsn: answer.lsn.min(max_lsn),
+            is_exact: answer.is_exact || answer.lsn >= max_lsn,
+        })
+    }
+
+    async fn query_members(
+        &self,
+        spec: &TimelineSpec,
+        time: SystemTime,
+    ) -> Result<TimeLsn, ClientError> {
+        let timeline = spec.id;
         let catalog = &self.get_catalog_client().get_catalog();
         let query_node = |node| async move {
             let request = FindLsnRequest {

@@ -85,6 +85,9 @@ pub enum RequestBody {
     /// An administrator lets a damaged replica do without a member whose disk is declared lost.
     /// Answered like `GetState`.
     AcceptDamage,
+    /// Asks the replica to store its committed log below this LSN now, for a branch. Answered like
+    /// `GetState` at once, so the sender repeats it until `stored_lsn` covers the LSN.
+    Archive(Lsn),
     /// Answered by [`super::ReplyBody::RangeCompared`]. The request's `timeline` is ignored.
     CompareRange(Box<super::CompareRange>),
     /// A page server asks for [`super::ReplyBody::Active`] about this shard's timelines, and lets their
@@ -226,6 +229,7 @@ impl RequestBody {
             | Self::ResetObservedCommit(_)
             | Self::ResumeFromStore(_)
             | Self::ReportLoss(_)
+            | Self::Archive(_)
             | Self::AcceptDamage => RequestTag::GetState,
             Self::Fetch(_) => RequestTag::Fetch,
             Self::Unsubscribe(_)

@@ -171,6 +171,9 @@ pub struct ReplicaState {
     pub partial_start_lsn: Lsn,
     #[serde(skip)]
     pub partial_end_lsn: Lsn,
+    /// A branch may fork at or below this LSN. Only the answer to [`super::RequestBody::Archive`] sets it.
+    #[serde(skip)]
+    pub stored_lsn: Lsn,
     /// When every upload lease that the replica has granted will have expired. `None` if unknown.
     pub grant_remaining_millis: Option<u32>,
     /// The member with which the replica forms no more quorums.

@@ -18,18 +18,29 @@ impl Replica {
         context.holds.catalog.get_archive_start_lsn(&self.spec)
     }
 
+    /// Returns the end of the expired segments. A catalog that lacks a branch yields its fork instead.
+    fn get_expired_lsn(&self, context: &Context) -> Lsn {
+        let lsn = self.get_archive_start_lsn(context);
+        self.spec.segment_size.round_down(lsn)
+    }
+
     /// Fails if the byte at `lsn` precedes the log or has expired.
     pub(crate) fn check_unexpired(&self, context: &Context, lsn: Lsn) -> Result<(), Refusal> {
         let start_lsn = self.get_archive_start_lsn(context);
-        if lsn < start_lsn {
-            return Err(Refusal::BeforeStart { start_lsn });
+        if lsn >= start_lsn {
+            Ok(())
+        } else if context.holds.catalog.get_timeline(self.spec.id).is_some() {
+            Err(Refusal::BeforeStart { start_lsn })
+        } else {
+            // The timeline may be a branch, which has log below its `start_lsn`.
+            let cause = "its catalog lacks the timeline's first readable LSN";
+            Err(Refusal::Unavailable(cause.to_owned()))
         }
-        Ok(())
     }
 
     /// Counts the expired segments as uploaded, which they were.
     pub(super) fn skip_expired_uploads(&mut self, context: &mut Context) {
-        let lsn = self.get_archive_start_lsn(context);
+        let lsn = self.get_expired_lsn(context);
         if lsn > self.uploader.get_uploaded_lsn() {
             self.learn_uploaded(context, lsn);
         }
@@ -42,7 +53,7 @@ impl Replica {
         segment: SegmentIndex,
     ) -> bool {
         let lsn = self.spec.segment_size.get_range(segment).start;
-        let is_expired = self.check_unexpired(context, lsn).is_err();
+        let is_expired = lsn < self.get_expired_lsn(context);
         if is_expired {
             self.finish_comparison(context, segment, UploadOutcome::Stored);
         }

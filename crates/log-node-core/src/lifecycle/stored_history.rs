@@ -116,6 +116,11 @@ impl StoredReplica {
         self.peers.push(peer.clone());
     }
 
+    /// Notes a branch at `fork_lsn`, which relies on the store like a peer that has discarded its bytes.
+    pub fn add_fork(&mut self, fork_lsn: Lsn) {
+        self.discarded_lsn = self.discarded_lsn.max(fork_lsn);
+    }
+
     /// See [`ReplicaSummary::may_have_committed`].
     pub fn may_be_committed(&self, end_lsn: Lsn) -> bool {
         ReplicaSummary::may_have_committed(&self.peers, &self.history, end_lsn)

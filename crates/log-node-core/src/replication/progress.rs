@@ -63,6 +63,7 @@ impl Replica {
             is_empty_after_loss: self.is_empty_after_loss(),
             partial_start_lsn: partial_range.start,
             partial_end_lsn: partial_range.end,
+            stored_lsn: Default::default(),
             exclusion: context.find_exclusion(&self.spec.membership),
             takeover: self.get_extended_state_transfer(context),
             grant_remaining_millis: self

@@ -158,10 +158,11 @@ impl Retention {
             answer = search(stored_periods).await?;
         }
         if !answer.is_exact {
-            let first_segment = self.catalog.get_catalog().get_first_segment(&spec);
+            let catalog = self.catalog.get_catalog();
+            let first_segment = catalog.get_first_own_segment(&spec);
             let segments = first_segment..spec.segment_size.get_index(progress.uploaded_lsn);
             let mut search = SegmentSearch::new(segments, unix_millis / 1000);
-            store.search_segments(spec.id, &mut search).await?;
+            store.search_segments(&catalog, &spec, &mut search).await?;
             if search.get_old_end() > first_segment {
                 let range = spec.segment_size.get_range(search.get_old_end());
                 answer.lsn = answer.lsn.max(range.start);

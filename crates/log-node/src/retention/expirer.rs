@@ -127,7 +127,9 @@ impl Retention {
         let searches = stream::iter(entries).map(|(spec, age, progress)| async move {
             let progress = progress.unwrap_or_default();
             let mut check = AgeCheck::new(catalog, spec, &progress, age, unix_seconds);
-            let result = store.search_segments(spec.id, &mut check.search).await;
+            let result = store
+                .search_segments(catalog, &spec, &mut check.search)
+                .await;
             (check, progress, result)
         });
         let results: Vec<_> = searches

@@ -99,8 +99,9 @@ impl Storage {
         plan: &ReadPlan,
         range: Range<Lsn>,
     ) -> Result<Bytes, StoreError> {
-        let partials = self.remote.get_partials(plan.timeline, plan.segment_size);
-        let result = self.remote.run_confirmed(partials.read_range(range)).await;
+        let (store, catalog) = (&self.remote, self.catalog.get_catalog());
+        let log = store.get_stored_log(&catalog, plan.timeline, plan.segment_size);
+        let result = store.run_confirmed(log.read_partial_range(range)).await;
         if let Err(StoreError::NotFound { .. }) = result {
             self.remote.get_suspension().request_check();
         }

@@ -1,6 +1,7 @@
 //! Copies of the store, a store that is restored from a backup, and the procedures for both.
 
 mod adoption;
+mod branches;
 mod changed_copies;
 mod comparison;
 mod compression;

@@ -238,6 +238,7 @@ impl Replica {
             is_empty_after_loss: false,
             partial_start_lsn: Lsn(0),
             partial_end_lsn: Lsn(0),
+            stored_lsn: Lsn(0),
         }
     }
 }

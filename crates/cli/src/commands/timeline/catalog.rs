@@ -109,6 +109,9 @@ struct TimelineEntry {
     consumer_node: Option<NodeId>,
     #[serde(flatten)]
     link: Option<TimelineLink>,
+    /// Of a branch, whose `start_lsn` is its fork.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parent: Option<TimelineId>,
 }
 
 impl TimelineEntry {
@@ -117,6 +120,7 @@ impl TimelineEntry {
             spec,
             consumer_node: catalog.get_consumer_node(spec.consumer),
             link: catalog.get_link(spec.id),
+            parent: catalog.get_branch(spec.id).map(|branch| branch.parent),
         }
     }
 
@@ -137,7 +141,7 @@ impl TimelineEntry {
     }
 }
 
-fn generate_timeline_id() -> TimelineId {
+pub(super) fn generate_timeline_id() -> TimelineId {
     loop {
         let id = TimelineId::from(rand::random::<u128>());
         if !id.has_postgres_format() {

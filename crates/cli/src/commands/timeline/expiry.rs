@@ -11,7 +11,7 @@ use crate::gateways::{GatewayAddresses, Route};
 pub(crate) struct Arguments {
     #[command(flatten)]
     target: TimelineArguments,
-    /// Expire the whole segments below this LSN, as far as the consumer and the holds permit
+    /// Expire the whole segments below this LSN, as far as the consumer, holds and branches permit
     #[arg(long, value_name = "LSN")]
     before_lsn: Lsn,
     /// Print what would expire, and change nothing

@@ -1,5 +1,6 @@
 //! `walbroker timeline`: manages, writes, reads and inspects timelines.
 
+mod branch;
 mod catalog;
 mod data;
 mod diagnosis;
@@ -23,6 +24,8 @@ use crate::output::OutputArguments;
 pub(crate) enum Command {
     /// Create timelines and print their ids
     Create(catalog::CreateArguments),
+    /// Create a timeline that begins with the committed log of another, and print its id
+    Branch(branch::Arguments),
     /// List the timelines with their replicas and page servers
     List(catalog::ListArguments),
     /// Append bytes and wait for their commit; this fences the timeline's current writer
@@ -42,7 +45,7 @@ pub(crate) enum Command {
     Hold(holds::Command),
     /// Give up the log below an LSN and delete its segments, irreversibly
     Expire(expiry::Arguments),
-    /// Delete timelines and all their data, irreversibly
+    /// Delete timelines and all their data that no branch reads, irreversibly
     Delete(catalog::DeleteArguments),
     /// List the timelines that retain or lag the most
     Top(top::Arguments),
@@ -64,6 +67,7 @@ pub(super) struct TimelineArguments {
 pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Create(arguments) => catalog::create_timelines(arguments).await,
+        Command::Branch(arguments) => branch::create_branch(arguments).await,
         Command::List(arguments) => catalog::list_timelines(arguments).await,
         Command::Append(arguments) => data::append_data(arguments).await,
         Command::Read(arguments) => data::read_data(arguments).await,

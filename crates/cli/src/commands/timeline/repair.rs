@@ -349,14 +349,13 @@ impl Repairer {
             .fold(segments_lsn, Lsn::max))
     }
 
-    /// Returns whether the store has every segment below `end_lsn`, and every later byte.
+    /// Returns whether the store has every own segment below `end_lsn`, and every later own byte.
     async fn has_stored_log(&self, spec: &TimelineSpec, end_lsn: Lsn) -> anyhow::Result<bool> {
         let (catalog, size) = (
             self.client.get_catalog_client().get_catalog(),
             spec.segment_size,
         );
-        let mut segments =
-            size.get_index(catalog.get_archive_start_lsn(spec))..size.get_index(end_lsn);
+        let mut segments = catalog.get_first_own_segment(spec)..size.get_index(end_lsn);
         while !segments.is_empty() {
             if self
                 .store
@@ -368,9 +367,12 @@ impl Repairer {
             }
         }
         let partials = self.store.get_partials(spec.id, size);
-        Ok(list_gaps(&partials, size.round_down(end_lsn)..end_lsn)
-            .await?
-            .is_empty())
+        Ok(list_gaps(
+            &partials,
+            size.round_down(end_lsn).max(spec.start_lsn)..end_lsn,
+        )
+        .await?
+        .is_empty())
     }
 
     async fn find_checkpoint_lsn(&self, spec: &TimelineSpec) -> anyhow::Result<Lsn> {

@@ -47,6 +47,8 @@ struct TimelineStatus {
     consumer_node: Option<NodeId>,
     applied_lsn: Option<Lsn>,
     holds: Vec<Hold>,
+    /// Of a branch, whose `start_lsn` is its fork.
+    parent: Option<walbroker_core::TimelineId>,
     ingest: Option<PostgresWriter>,
     /// Whether a replica did not answer.
     is_incomplete: bool,
@@ -100,6 +102,7 @@ pub(super) async fn print_status(arguments: Arguments) -> anyhow::Result<()> {
         consumer_node: catalog.get_consumer_node(spec.consumer),
         applied_lsn,
         holds: catalog.list_holds(spec.id),
+        parent: catalog.get_branch(spec.id).map(|branch| branch.parent),
         ingest,
         is_incomplete: replicas.iter().any(|replica| replica.state.is_none()),
         replicas,
@@ -144,8 +147,13 @@ fn format_status(status: &TimelineStatus) -> String {
     let format_hold =
         |hold: &Hold| format!("\nhold:             {} at LSN {}", hold.name, hold.lsn);
     let holds = status.holds.iter().map(format_hold);
+    let fork_lsn = status.spec.start_lsn;
+    let origin = status
+        .parent
+        .map(|parent| format!(", branch of {parent} at LSN {fork_lsn}"));
+    let origin = origin.unwrap_or_default();
     let mut lines = vec![
-        format!("timeline:         {id}, tenant {tenant}, {segment_size} segments"),
+        format!("timeline:         {id}, tenant {tenant}, {segment_size} segments{origin}"),
         format!("health:           {}", status.health),
         format!(
             "term:             {}",

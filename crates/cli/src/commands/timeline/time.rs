@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use chrono::{DateTime, FixedOffset};
+use walbroker_core::Lsn;
 use walbroker_service::ambiguity::check_duration;
 
 use super::TimelineArguments;
@@ -21,7 +22,7 @@ pub(crate) struct Arguments {
 }
 
 /// A time without an offset is refused, because a wrong guess of its zone would be hours off.
-fn parse_time(text: &str) -> anyhow::Result<SystemTime> {
+pub(super) fn parse_time(text: &str) -> anyhow::Result<SystemTime> {
     let Some(duration) = text.strip_suffix("ago") else {
         // The second format is PostgreSQL's, whose offset has no minutes.
         return Ok(text
@@ -35,6 +36,12 @@ fn parse_time(text: &str) -> anyhow::Result<SystemTime> {
     Ok(time.unwrap_or(SystemTime::UNIX_EPOCH))
 }
 
+pub(super) fn warn_of_inexact_lsn(lsn: Lsn) {
+    eprintln!(
+        "warning: the replicas lack the commit times of that moment: LSN {lsn} was committed by then, but later ones may have been too"
+    );
+}
+
 pub(super) async fn print_lsn(arguments: Arguments) -> anyhow::Result<()> {
     let (target, time) = (&arguments.target, arguments.time);
     let answer = match arguments.gateways.connect_route(&target.client).await? {
@@ -42,9 +49,7 @@ pub(super) async fn print_lsn(arguments: Arguments) -> anyhow::Result<()> {
         Route::Direct(client) => client.find_lsn(target.timeline, time).await?,
     };
     if !answer.is_exact {
-        eprintln!(
-            "warning: the replicas lack the commit times of that moment: this LSN was committed by then, but later ones may have been too"
-        );
+        warn_of_inexact_lsn(answer.lsn);
     }
     target
         .output

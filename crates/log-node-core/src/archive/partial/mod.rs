@@ -5,6 +5,7 @@
 //! See [`walbroker_core::partial_segments`].
 
 mod audits;
+mod forks;
 mod idle;
 mod offload;
 mod sweeps;
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use walbroker_catalog::TimelineSpec;
 use walbroker_core::partial_segments::{ArchiveMode, ArchiveOutcome};
 use walbroker_core::{Instant, Lsn, NodeId, TimelineId};
@@ -42,6 +43,8 @@ pub(crate) struct Archiver {
     task_bytes: u64,
     /// When the store last had other bytes than each replica.
     mismatches: BTreeMap<TimelineId, Instant>,
+    /// The timelines that have a task with [`Purpose::Fork`].
+    forking_timelines: FxHashSet<TimelineId>,
     idle: IdleQueue,
     offloader: Offloader,
     pub(crate) sweeps: SweepQueue,
@@ -62,6 +65,8 @@ struct Task {
 enum Purpose {
     /// The timeline is idle, or has bytes in tail objects.
     Archival,
+    /// A branch waits for it.
+    Fork,
     /// `is_progress` is false if too little can be freed to admit a blocked writer.
     Offload { is_progress: bool },
 }
@@ -80,6 +85,8 @@ pub(crate) struct ArchiveState {
     sweep_end_lsn: Lsn,
     /// It has queued the sweep of those below this one.
     swept_lsn: Lsn,
+    /// Since it woke, the replica has stored its [`walbroker_catalog::Branch::get_merge_range`].
+    has_merged_parts: bool,
 }
 
 impl ArchiveState {
@@ -90,6 +97,7 @@ impl ArchiveState {
             due_time: None,
             sweep_end_lsn: archived_lsn,
             swept_lsn: compared_lsn,
+            has_merged_parts: false,
         }
     }
 }
@@ -149,6 +157,11 @@ impl Replica {
         }
     }
 
+    fn plan_archival(&mut self, range: Range<Lsn>) -> ReadPlan {
+        self.archive.request_sweep(range.end);
+        self.plan_read(range)
+    }
+
     fn record_archived(&mut self, context: &mut Context, lsn: Lsn) {
         self.archive.archived_lsn = lsn;
         let segment_lsn = self.spec.segment_size.round_down(lsn);
@@ -167,6 +180,30 @@ impl Archiver {
         context.archiver.tasks.len() < Self::get_max_task_count(context)
             && context.archiver.task_bytes <= context.settings.transfer_bytes
             && !context.store.is_suspended
+    }
+
+    fn start_task(
+        context: &mut Context,
+        spec: TimelineSpec,
+        plan: ReadPlan,
+        purpose: Purpose,
+        mode: ArchiveMode,
+    ) -> TaskId {
+        let task = TaskId(context.allocate_id());
+        context.archiver.task_bytes += plan.get_byte_count();
+        let state = Task {
+            spec,
+            range: plan.range.clone(),
+            purpose,
+            mode,
+            start_time: context.now,
+            resumption_count: context.store.resumption_count,
+        };
+        context.archiver.tasks.insert(task, state);
+        context
+            .actions
+            .push_back(Action::Archive { task, plan, mode });
+        task
     }
 
     fn has_recent_mismatch(&self, now: Instant, timeline: TimelineId) -> bool {
@@ -206,27 +243,11 @@ impl LogNode {
         purpose: Purpose,
         mode: ArchiveMode,
     ) -> TaskId {
-        let plan = self.replicas.update_replica(spec.id, |replica| {
-            replica.archive.request_sweep(range.end);
-            replica.plan_read(range.clone())
-        });
-        let plan = plan.unwrap_or_else(|| plan_single_part(&spec, range.clone(), ReadPart::Disk));
-        let context = &mut self.context;
-        let task = TaskId(context.allocate_id());
-        context.archiver.task_bytes += plan.get_byte_count();
-        let state = Task {
-            spec,
-            range,
-            purpose,
-            mode,
-            start_time: context.now,
-            resumption_count: context.store.resumption_count,
-        };
-        context.archiver.tasks.insert(task, state);
-        context
-            .actions
-            .push_back(Action::Archive { task, plan, mode });
-        task
+        let plan = self
+            .replicas
+            .update_replica(spec.id, |replica| replica.plan_archival(range.clone()));
+        let plan = plan.unwrap_or_else(|| plan_single_part(&spec, range, ReadPart::Disk));
+        Archiver::start_task(&mut self.context, spec, plan, purpose, mode)
     }
 
     pub(crate) fn handle_archive_result(&mut self, id: TaskId, outcome: Option<ArchiveOutcome>) {
@@ -264,6 +285,7 @@ impl LogNode {
         };
         match task.purpose {
             Purpose::Archival => self.finish_archival(&task, stored_lsn, outcome.is_none()),
+            Purpose::Fork => self.finish_fork_task(&task, stored_lsn),
             Purpose::Offload { is_progress } => {
                 self.finish_offload(id, &task, stored_lsn, is_progress)
             }

@@ -139,7 +139,7 @@ impl ReplicaMetadata {
                 holder: Some(spec.first_uploader),
             },
             unverified_cause: None,
-            uploaded_lsn: spec.start_lsn,
+            uploaded_lsn: spec.segment_size.round_down(spec.start_lsn),
             page_durable_lsn: spec.start_lsn,
             witnessed_lsn: spec.start_lsn,
             stream_claim: 0,

@@ -35,6 +35,7 @@ convert_variants! {
             [ResumeFromStore(TermStart { term: Term(term), lsn: Lsn(lsn) })] =
                 [GetState(log_request::GetState { change: Some(Change::StoredEnd(v1::LogTermStart { term, lsn })) })],
             [ReportLoss(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::LostLsn(lsn)) })],
+            [Archive(Lsn(lsn))] = [GetState(log_request::GetState { change: Some(Change::ArchiveLsn(lsn)) })],
             [AcceptDamage] = [GetState(log_request::GetState { change: Some(Change::AcceptDamage(v1::LogEmpty {})) })]
     }
 }

@@ -155,6 +155,7 @@ async fn tenant_changes_no_acknowledged_byte_through_log_nodes_or_gateways() {
             bodies.extend([
                 RequestBody::ResetObservedCommit(Lsn(0)),
                 RequestBody::ReportLoss(Lsn(999)),
+                RequestBody::Archive(Lsn(1)),
                 RequestBody::ResumeFromStore(walbroker_core::TermStart {
                     term: state.promise.term.next(),
                     lsn: Lsn(1 << 30),

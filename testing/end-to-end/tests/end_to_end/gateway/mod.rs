@@ -1,6 +1,7 @@
 //! Tests of gateways, on clusters with mutual TLS.
 
 mod appends;
+mod branches;
 mod commands;
 mod faults;
 mod faulty_tenant;

@@ -19,12 +19,12 @@ use crate::support::{expect_failure, wait_until};
 const SEGMENT_BYTES: u64 = 16 << 10;
 const LOG_NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
-fn to_lsn(segment_count: u64) -> Lsn {
+pub(super) fn to_lsn(segment_count: u64) -> Lsn {
     Lsn(segment_count * SEGMENT_BYTES)
 }
 
 /// Returns a timeline with `segment_count` stored segments and one more byte, and its content.
-async fn create_log(
+pub(super) async fn create_log(
     cluster: &TestCluster,
     consumer: Option<Consumer>,
     segment_count: u64,
@@ -66,7 +66,7 @@ async fn wait_for_archive_start(client: &Client, timeline: TimelineId, start_lsn
 }
 
 /// Returns a consumer that starts at LSN 0, and its client.
-async fn start_consumer(
+pub(super) async fn start_consumer(
     cluster: &TestCluster,
     timeline: TimelineId,
     consumer_id: NodeId,
@@ -86,7 +86,7 @@ async fn start_consumer(
 }
 
 #[track_caller]
-fn expect_failure_reason<T: std::fmt::Debug>(
+pub(super) fn expect_failure_reason<T: std::fmt::Debug>(
     result: Result<T, ClientError>,
     reason: Reason,
 ) -> Option<Lsn> {

@@ -10,17 +10,17 @@ use super::recovery::*;
 use super::*;
 use crate::support::TIMEOUT;
 
-fn to_lsn(segment_count: u64) -> Lsn {
+pub(super) fn to_lsn(segment_count: u64) -> Lsn {
     Lsn(segment_count * SEGMENT_BYTES)
 }
 
-async fn list_segments(store: &RemoteStore, timeline: TimelineId) -> Vec<u64> {
+pub(super) async fn list_segments(store: &RemoteStore, timeline: TimelineId) -> Vec<u64> {
     let objects = store.list_objects(&format_segment_prefix(timeline)).await;
     let keys = objects.unwrap().into_iter().map(|object| object.key);
     Vec::from_iter(keys.filter_map(|key| Some(parse_segment_key(&key)?.1.0)))
 }
 
-async fn wait_for_sweep(store: &StoreSettings, log: &Log, first_index: u64) {
+pub(super) async fn wait_for_sweep(store: &StoreSettings, log: &Log, first_index: u64) {
     let store = RemoteStore::open(store).unwrap();
     let expected = Vec::from_iter(first_index..log.content.len() as u64 / SEGMENT_BYTES);
     wait_until("exactly the expired segments are deleted", async || {
@@ -30,7 +30,7 @@ async fn wait_for_sweep(store: &StoreSettings, log: &Log, first_index: u64) {
 }
 
 /// Waits until the consumer and the uploads let `log` expire below `first_index`.
-async fn expire_segments(client: &Client, log: &Log, first_index: u64) {
+pub(super) async fn expire_segments(client: &Client, log: &Log, first_index: u64) {
     wait_until("the segments have expired", async || {
         let result = client.expire_log(log.timeline, to_lsn(first_index)).await;
         result.is_ok_and(|result| result.archive_start_lsn == to_lsn(first_index))
@@ -38,7 +38,7 @@ async fn expire_segments(client: &Client, log: &Log, first_index: u64) {
     .await;
 }
 
-async fn expect_first_segment(client: &Client, log: &Log, first_index: u64) {
+pub(super) async fn expect_first_segment(client: &Client, log: &Log, first_index: u64) {
     let start_lsn = to_lsn(first_index);
     log.verify_content(client, start_lsn.0).await;
     wait_until("the byte before is refused", async || {
@@ -49,7 +49,7 @@ async fn expect_first_segment(client: &Client, log: &Log, first_index: u64) {
     .await;
 }
 
-async fn connect_to_store(store: &Path) -> Client {
+pub(super) async fn connect_to_store(store: &Path) -> Client {
     let settings = ClientSettings {
         timeout: TIMEOUT,
         ..ClientSettings::new(StoreSettings::from_directory(store))
@@ -57,7 +57,7 @@ async fn connect_to_store(store: &Path) -> Client {
     Client::connect(&settings).await.unwrap()
 }
 
-async fn start_on_service(log_node_count: u32) -> (TestCluster, Client, StoreService) {
+pub(super) async fn start_on_service(log_node_count: u32) -> (TestCluster, Client, StoreService) {
     let service = StoreService::start(StoreServiceSettings::new(std::env::temp_dir())).unwrap();
     let cluster = TestCluster::start(|settings| {
         (settings.log_node_count, settings.page_server_count) = (log_node_count, 0);
@@ -71,7 +71,7 @@ async fn start_on_service(log_node_count: u32) -> (TestCluster, Client, StoreSer
     (cluster, client, service)
 }
 
-fn build_segment_fault(fault: StoreFault, methods: Vec<RequestMethod>) -> FaultRule {
+pub(super) fn build_segment_fault(fault: StoreFault, methods: Vec<RequestMethod>) -> FaultRule {
     FaultRule {
         key_prefix: SEGMENTS_PREFIX.to_owned(),
         methods,

@@ -1,0 +1,117 @@
+//! Stores a timeline's last committed bytes at once, because a branch will read them from the store.
+//!
+//! The requester polls, so the replica keeps no waiter. A timeline has one such task at a time, which
+//! stores all that is committed: any number of concurrent branches share one or two objects.
+
+use std::ops::Range;
+
+use walbroker_core::Lsn;
+use walbroker_core::coverage::mark_branch;
+use walbroker_core::partial_segments::ArchiveMode;
+use walbroker_core::protocol::{Refusal, ReplyBody};
+
+use super::{ArchiveView, Archiver, MAX_TASK_BYTES, Purpose, Task};
+use crate::context::Context;
+use crate::lifecycle::hibernating_replica::Activity;
+use crate::replica::Replica;
+use crate::{LogNode, SessionId};
+
+impl Replica {
+    /// Answers with the LSN below which the store has the log, and starts to raise that to `lsn`.
+    pub(crate) fn handle_archive(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        lsn: Lsn,
+    ) -> Result<(), Refusal> {
+        self.require_verified()?;
+        let (view, catalog) = (self.build_archive_view(), &context.holds.catalog);
+        if let Some(cause) = self.find_fork_obstacle(context, &view) {
+            return Err(Refusal::Unavailable(cause.to_owned()));
+        }
+        let merge_range = catalog
+            .get_branch(self.spec.id)
+            .map(|branch| branch.get_merge_range())
+            .filter(|range| !range.is_empty() && !self.archive.has_merged_parts);
+        // The next poll follows the result, which a hibernation in between would partly forget.
+        if let Activity::Woken(time) = &mut self.activity {
+            *time = context.now;
+        }
+        let range = self.plan_fork_range(&view, merge_range.clone(), lsn);
+        if let Some(range) = range.filter(|_| may_start_task(context))
+            && context.archiver.forking_timelines.insert(self.spec.id)
+        {
+            mark_branch("inherited_parts_merged", range.start < self.spec.start_lsn);
+            let plan = self.plan_archival(range);
+            Archiver::start_task(context, self.spec, plan, Purpose::Fork, ArchiveMode::Create);
+        }
+        let stored_lsn = self.get_stored_lsn(merge_range.is_some());
+        self.send_state(context, session, |mut state| {
+            state.stored_lsn = stored_lsn;
+            ReplyBody::State(state)
+        });
+        Ok(())
+    }
+
+    fn find_fork_obstacle(&self, context: &Context, view: &ArchiveView) -> Option<&'static str> {
+        let timeline = self.spec.id;
+        if context.store.is_suspended {
+            Some("its store is suspended")
+        } else if !view.is_trusted || context.archiver.has_recent_mismatch(context.now, timeline) {
+            Some("its bytes may differ from those of the store or of its peers")
+        } else if context.holds.catalog.get_timeline(timeline).is_none() {
+            Some("its catalog is older than its disk")
+        } else {
+            None
+        }
+    }
+
+    fn get_stored_lsn(&self, needs_merge: bool) -> Lsn {
+        let (size, archived_lsn) = (self.spec.segment_size, self.archive.archived_lsn);
+        let segments_lsn = self.get_store_compared_lsn();
+        let is_first_segment = segments_lsn == size.round_down(self.spec.start_lsn);
+        if size.round_down(archived_lsn) != segments_lsn || (needs_merge && is_first_segment) {
+            segments_lsn
+        } else {
+            archived_lsn
+        }
+    }
+
+    /// Returns the bytes to store for a fork at `lsn`. A complete segment is left to its upload.
+    fn plan_fork_range(
+        &self,
+        view: &ArchiveView,
+        merge_range: Option<Range<Lsn>>,
+        lsn: Lsn,
+    ) -> Option<Range<Lsn>> {
+        let mut range = view.get_unarchived_range();
+        let segment_lsn = self.spec.segment_size.round_down(range.end);
+        if lsn <= segment_lsn || lsn > range.end {
+            return None;
+        }
+        range.end = range.end.min(range.start + MAX_TASK_BYTES);
+        match merge_range.filter(|merged| merged.start >= segment_lsn) {
+            Some(merged) if merged.end == range.start => Some(merged.start..range.end),
+            Some(merged) => Some(merged),
+            None => (range.start < lsn).then_some(range),
+        }
+    }
+}
+
+/// Leaves half of the tasks to offloads and idle timelines.
+fn may_start_task(context: &Context) -> bool {
+    let max_count = Archiver::get_max_task_count(context).div_ceil(2);
+    context.archiver.forking_timelines.len() < max_count && Archiver::has_capacity(context)
+}
+
+impl LogNode {
+    pub(super) fn finish_fork_task(&mut self, task: &Task, stored_lsn: Option<Lsn>) {
+        let timeline = task.spec.id;
+        self.context.archiver.forking_timelines.remove(&timeline);
+        if stored_lsn.is_some() && task.range.start < task.spec.start_lsn {
+            self.update_replica(timeline, |replica, _| {
+                replica.archive.has_merged_parts = true
+            });
+        }
+    }
+}
