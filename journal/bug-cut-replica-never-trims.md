@@ -18,3 +18,26 @@ acknowledgements, and the answer is merged like a broker's report. This costs up
 
 **Tests.** `replica_without_a_link_to_any_peer_trims_what_they_have_trimmed`, `replica_without_a_peer_or_a_broker_trims_by_forwarded_reports`,
 `known_issue_idle_replica_without_a_peer_or_a_broker_misses_a_late_checkpoint`.
+
+## In 0.6.0
+
+The forwarded reports went with the defence against faulty writers, and such a replica again trimmed nothing.
+
+| Option | Verdict |
+|---|---|
+| The trim point in each acknowledgement and append | Rejected on paper. Every append of a healthy fleet would pay. |
+| The replica finds the uploads in its store, and its consumer sends the checkpoint | Rejected on paper. It needs a new message too, and polls the store. |
+| The writer asks for states | Rejected on paper. A reader on the same session matches states to its own requests by order. |
+| **A replica with a silent peer announces each trim to its writer, which relays it** | Chosen. One LSN proves both the upload and the checkpoint, and a healthy fleet sends nothing. |
+
+The writer is trusted now, so nothing is signed. The receiver believes only a trusted writer, only up to its own commit, and still compares each segment with its own store.
+
+The first version failed its test: the peers trimmed within the 3 s that they need to notice the silence. Announcing every replica's trim point when a link closes was rejected on
+paper, because it would add a burst to the failure of a rack. A second announcement at hibernation failed too, because readers keep a replica awake. A replica now decides 4 s after each trim.
+By then the isolated node is excluded and has ended its sessions, so the writer repeats the LSN whenever it synchronizes a replica.
+
+**Cost.** By construction: beside a dead node, up to two replies and four requests per trimmed segment.
+
+**Limits.** The LSN names no consumer, so it does not count as durable [after a consumer change](bug-new-consumer-inherits-durable-lsn.md).
+
+**Tests.** `replica_without_a_peer_or_a_broker_trims_what_its_writer_relays`, `relayed_trim_discards_no_segment_before_the_own_store_has_matched`.

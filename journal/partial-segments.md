@@ -128,4 +128,3 @@ now stay until the PUT has ended, which delays their release by at most one uplo
 - A PUT of a crashed node can arrive after its timeline's deletion. The periodic sweep of deleted timelines removes it.
 - Audits cover only awake replicas. A lost object of a hibernating timeline is noticed when a read or an offload needs it.
 - Segments are not compressed, and that was not tried.
-- A replica that reaches no peer or broker still does not trim. It would need the checkpoint from its consumer, which is a new message.

@@ -52,6 +52,8 @@ pub(super) struct Context {
     pub(super) actions: VecDeque<Action>,
     /// The replicas that are to store their `commit_lsn`, each with its deadline, earliest first.
     pub(super) commit_saves: VecDeque<(Instant, TimelineId)>,
+    /// The replicas that have trimmed, each with the time at which it may tell its writer, earliest first.
+    pub(super) trim_announcements: VecDeque<(Instant, TimelineId)>,
     /// `None` until the driver first takes them.
     pub(super) commit_samples: Option<Vec<walbroker_core::progress::CommitSample>>,
     pub(super) admission: AdmissionController,
@@ -114,6 +116,7 @@ impl Context {
             writer: Writer::new(WriterSettings::default()),
             actions: VecDeque::new(),
             commit_saves: VecDeque::new(),
+            trim_announcements: VecDeque::new(),
             commit_samples: None,
             admission: AdmissionController::new(settings.disk_stall_timeout),
             disk: DiskQueue::default(),

@@ -11,7 +11,7 @@ use walbroker_core::protocol::{
 };
 use walbroker_core::{Instant, NodeId, TimelineId};
 
-use super::authorization::{authorize_request, is_follower_request, is_visible};
+use super::authorization::{authorize_request, is_follower_request, is_trusted_writer, is_visible};
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
@@ -405,13 +405,12 @@ impl LogNode {
             .replicas
             .find_indexes(reports.iter().map(|report| report.timeline));
         let (context, mut is_complete) = (&mut self.context, true);
-        let catalog = self.applied_catalog.as_ref();
         for (position, report) in reports.iter().enumerate() {
             self.replicas.prefetch_ahead(&indexes, position);
             self.replicas
                 .update_at(indexes[position], |replica| match report.role {
                     NodeRole::LogNode if replica.spec.membership.contains(report.node) => {
-                        replica.learn_peer_report(context, catalog, report.progress)
+                        replica.learn_peer_report(context, report.progress)
                     }
                     NodeRole::LogNode => {}
                     NodeRole::PageServer if replica.consumer_node == Some(report.node) => {
@@ -535,6 +534,9 @@ fn dispatch_request(
             replica.handle_lease_request(context, session, node, request)
         }
         (RequestBody::Forwarded(_), _) => {}
+        (RequestBody::Trimmed(lsn), _) if is_trusted_writer(context, role) => {
+            replica.learn_relayed_trim(context, lsn)
+        }
         (RequestBody::Uploaded(lsn), SessionRole::Peer { .. }) => {
             replica.learn_uploaded(context, lsn)
         }

@@ -51,6 +51,7 @@ impl LogNode {
             self.probe_silent_writers(gap);
             self.maintain_replicas();
             self.save_due_commits();
+            self.announce_due_trims();
             self.trim_held_segments();
             self.maintain_partial_segments();
             self.context.maintain_exclusions();

@@ -239,6 +239,7 @@ impl Samples {
                 end_lsn: commit_lsn,
             }),
             RequestBody::Uploaded(lsn),
+            RequestBody::Trimmed(lsn),
             RequestBody::WatchShard(ShardId(self.numbers[0] as u32)),
             RequestBody::CompareRange(Box::new(CompareRange {
                 target: self.build_group_range(),
@@ -425,7 +426,7 @@ impl Samples {
         bodies
             .into_iter()
             .chain(self.build_comparison_replies())
-            .chain([ReplyBody::Active])
+            .chain([ReplyBody::Active, ReplyBody::Trimmed(Lsn(self.numbers[0]))])
             .chain(
                 refusals
                     .map(|(refusal, tag)| ReplyBody::Refused(Box::new(Refused { tag, refusal }))),
@@ -642,6 +643,7 @@ fn every_variant_is_negotiated_or_known_to_the_first_release() {
                 | RequestBody::Forwarded(_)
                 | RequestBody::CompareRange(_)
                 | RequestBody::WatchShard(_)
+                | RequestBody::Trimmed(_)
                 | RequestBody::ReportIngestion(_)
                 | RequestBody::GetIngestion
         );

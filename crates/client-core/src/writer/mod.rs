@@ -303,6 +303,14 @@ impl Writer {
                         self.fail_timeline(timeline, error);
                     }
                 }
+                Response::Reply {
+                    timeline,
+                    body: ReplyBody::Trimmed(lsn),
+                } => {
+                    if let Some(writer) = self.timelines.get_timeline_mut(timeline) {
+                        writer.relay_trim(&mut self.context, node, lsn);
+                    }
+                }
                 _ => {
                     if let Response::Reply {
                         timeline,

@@ -73,6 +73,8 @@ pub enum RequestBody {
     Lease(LeaseRequest),
     /// Tells a peer that every segment below this LSN is stored. It has no reply.
     Uploaded(Lsn),
+    /// A writer relays another member's [`super::ReplyBody::Trimmed`]. It has no reply.
+    Trimmed(Lsn),
     /// Ignored. A client of version 0.5.0 relays it from a replica of that version during an upgrade.
     Forwarded(Bytes),
     /// An administrator declares that nothing above this LSN was committed. Answered like `GetState`.
@@ -241,6 +243,7 @@ impl RequestBody {
             | Self::WatchShard(_)
             | Self::ReportIngestion(_)
             | Self::GetIngestion
+            | Self::Trimmed(_)
             | Self::Uploaded(_) => RequestTag::Other,
         }
     }

@@ -7,6 +7,7 @@ pub(crate) mod holds;
 pub(crate) mod partial;
 mod retention;
 pub(crate) mod transfers;
+mod trim_relay;
 mod upload;
 pub(crate) mod upload_queue;
 pub(crate) mod uploader;

@@ -112,6 +112,7 @@ impl Replica {
     pub(super) fn discard_stored_prefix(&mut self, context: &mut Context, lsn: Lsn) {
         let timeline = self.spec.id;
         self.log.discard_prefix(context, lsn);
+        self.schedule_trim_announcement(context);
         self.log
             .record_when_durable(context, Event::Offloaded { timeline, lsn });
     }
@@ -132,6 +133,7 @@ impl Replica {
 
     pub(super) fn trim_prefix(&mut self, context: &mut Context, lsn: Lsn) {
         self.log.discard_prefix(context, lsn);
+        self.schedule_trim_announcement(context);
         self.log.record_when_durable(
             context,
             Event::Trimmed {

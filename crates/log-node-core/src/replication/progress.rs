@@ -1,6 +1,6 @@
 //! What a replica reports, and what it learns from the reports of others.
 
-use walbroker_catalog::{Catalog, ConsumerSpec};
+use walbroker_catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{ReplicaState, ReplyBody, SessionRole};
 use walbroker_core::{Instant, NodeId};
@@ -30,7 +30,7 @@ impl Replica {
         );
     }
 
-    fn has_writer(&self, context: &Context) -> bool {
+    pub(crate) fn has_writer(&self, context: &Context) -> bool {
         let session = self
             .writer_session
             .and_then(|id| context.sessions.get_session(id));
@@ -91,15 +91,16 @@ impl Replica {
 
     /// Merges a peer's report, which does not name the consumer of its `page_durable_lsn`. If that
     /// may be an earlier one, the peers' states supply the value instead.
-    pub(crate) fn learn_peer_report(
-        &mut self,
-        context: &mut Context,
-        catalog: Option<&Catalog>,
-        mut progress: Progress,
-    ) {
+    pub(crate) fn learn_peer_report(&mut self, context: &mut Context, mut progress: Progress) {
+        // A cached catalog can be older than the disk.
+        let catalog = &context.holds.catalog;
+        let may_have_changed = || {
+            catalog.get_version() < context.catalog_version
+                || catalog.get_consumer_version(self.spec.id).is_some()
+        };
         if matches!(self.spec.consumer, ConsumerSpec::External(_))
             && progress.page_durable_lsn > self.page_durable_lsn
-            && catalog.is_none_or(|catalog| catalog.get_consumer_version(self.spec.id).is_some())
+            && may_have_changed()
         {
             progress.page_durable_lsn = self.page_durable_lsn;
             context.request_peer_states(&self.spec);

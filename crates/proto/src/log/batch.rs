@@ -134,7 +134,10 @@ fn get_report_bytes(report: &IngestionReport) -> usize {
 
 fn get_reply_bytes(body: &ReplyBody) -> usize {
     match body {
-        ReplyBody::Flushed(_) | ReplyBody::Reserved(_) | ReplyBody::Active => ITEM_BYTES,
+        ReplyBody::Flushed(_)
+        | ReplyBody::Reserved(_)
+        | ReplyBody::Active
+        | ReplyBody::Trimmed(_) => ITEM_BYTES,
         ReplyBody::RangeCompared(answer) => match &answer.difference {
             RangeDifference::Digests(digests) => LARGE_ITEM_BYTES + ENTRY_BYTES * digests.len(),
             _ => LARGE_ITEM_BYTES,

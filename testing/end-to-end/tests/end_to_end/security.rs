@@ -215,12 +215,14 @@ async fn log_node_refuses_the_requests_of_other_roles() {
         ..Subscribe::default()
     });
     let uploaded = RequestBody::Uploaded(Lsn(SEGMENT_BYTES));
+    let trimmed = RequestBody::Trimmed(Lsn(SEGMENT_BYTES));
     for (sender, body) in [
         (consumer(CONSUMER), &vote),
         (peer, &vote),
         (owner, &subscribe),
         (owner, &uploaded),
         (consumer(CONSUMER), &uploaded),
+        (consumer(CONSUMER), &trimmed),
     ] {
         assert_eq!(get_refusal(sender, body).await, Refusal::PermissionDenied);
     }

@@ -164,19 +164,49 @@ fn replica_without_a_link_to_any_peer_trims_what_they_have_trimmed() {
     simulation.check_recovery();
 }
 
-#[test]
-fn known_issue_replica_without_a_peer_or_a_broker_does_not_trim() {
+/// Returns a fleet whose last member reaches no peer or broker, and the end of three segments.
+fn commit_beside_isolated_replica(fault: Option<Fault>) -> (Simulation, Lsn) {
     let (mut simulation, node) = (start_scenario(0), MEMBERS[2]);
     cut_from_peers(&mut simulation, node);
     let (from, to) = (BROKER, node);
     simulation.add_fault(Fault::Cut { from, to });
+    fault.into_iter().for_each(|it| simulation.add_fault(it));
     let end_lsn = simulation.commit_bytes(3 * SEGMENT_BYTES);
-    simulation.run_seconds(40);
-    let shows = simulation.get_disk_range(node, TIMELINE) == (Lsn(0)..end_lsn);
-    simulation.remove_fault(Fault::Cut { from, to });
+    (simulation, end_lsn)
+}
+
+#[test]
+fn replica_without_a_peer_or_a_broker_trims_what_its_writer_relays() {
+    let (mut simulation, end_lsn) = commit_beside_isolated_replica(None);
     simulation.wait_until(40, |simulation| {
-        simulation.get_disk_range(node, TIMELINE) == (end_lsn..end_lsn)
+        simulation.get_disk_range(MEMBERS[2], TIMELINE) == (end_lsn..end_lsn)
     });
+    simulation.check_recovery();
+}
+
+#[test]
+fn relayed_trim_discards_no_segment_before_the_own_store_has_matched() {
+    let fault = Fault::Store(MEMBERS[2], StoreFault::Refusal);
+    let (mut simulation, end_lsn) = commit_beside_isolated_replica(Some(fault));
+    simulation.run_seconds(40);
+    assert_eq!(simulation.get_trimmed_lsn(), end_lsn);
+    let get_range = |simulation: &Simulation| simulation.get_disk_range(MEMBERS[2], TIMELINE);
+    assert_eq!(get_range(&simulation), Lsn(0)..end_lsn);
+    simulation.remove_fault(fault);
+    simulation.wait_until(40, |it| get_range(it) == (end_lsn..end_lsn));
+    simulation.check_recovery();
+}
+
+#[test]
+fn known_issue_replica_without_a_peer_a_broker_or_a_writer_does_not_trim() {
+    let fault = Fault::Store(PAGE_SERVER, StoreFault::Refusal);
+    let (mut simulation, end_lsn) = commit_beside_isolated_replica(Some(fault));
+    simulation.run_seconds(1);
+    simulation.stop_node(WRITER, Shutdown::Crash);
+    simulation.remove_fault(fault);
+    simulation.run_seconds(40);
+    assert_eq!(simulation.get_trimmed_lsn(), end_lsn);
+    let shows = simulation.get_disk_range(MEMBERS[2], TIMELINE) == (Lsn(0)..end_lsn);
     simulation.check_recovery();
     assert!(
         shows,

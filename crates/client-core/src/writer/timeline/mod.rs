@@ -101,6 +101,8 @@ pub(super) struct TimelineWriter {
     held: Option<Box<HeldChunks>>,
     commit_lsn: Lsn,
     pub(super) announced_lsn: Lsn,
+    /// The highest trim point that a member has announced.
+    trimmed_lsn: Option<Lsn>,
     consumer: ConsumerSpec,
     timer_deadline: Option<Instant>,
     retry_count: u8,
@@ -137,6 +139,7 @@ impl TimelineWriter {
             held: None,
             commit_lsn: Lsn(0),
             announced_lsn: Lsn(0),
+            trimmed_lsn: None,
             consumer: spec.consumer,
             timer_deadline: None,
             retry_count: 0,
@@ -202,6 +205,10 @@ impl TimelineWriter {
             (self.membership.version, self.writer, self.candidacy);
         let vote_candidacy = self.get_vote_candidacy();
         let mut send = |body| context.links.send_request(node, self.id, body);
+        // An isolated node ends its sessions when it is excluded, and so misses a relay.
+        if let Some(lsn) = self.trimmed_lsn {
+            send(RequestBody::Trimmed(lsn));
+        }
         match &self.phase {
             Phase::Abandoned => {}
             Phase::Electing { .. } => {
@@ -258,6 +265,15 @@ impl TimelineWriter {
     pub(super) fn announce_commit(&mut self, context: &mut Context) {
         if self.announced_lsn < self.commit_lsn {
             self.broadcast_append(context, self.commit_lsn, &Bytes::new());
+        }
+    }
+
+    /// Tells the other members that `node` has trimmed below `lsn`. One may reach no peer or broker.
+    pub(super) fn relay_trim(&mut self, context: &mut Context, node: NodeId, lsn: Lsn) {
+        self.trimmed_lsn = self.trimmed_lsn.max(Some(lsn));
+        for peer in self.membership.iter_peers(node) {
+            let body = RequestBody::Trimmed(lsn);
+            context.links.send_request(peer, self.id, body);
         }
     }
 

@@ -79,6 +79,10 @@ impl LogNode {
                 });
             return false;
         }
+        // A hibernating replica has trimmed all its segments.
+        if matches!(body, RequestBody::Trimmed(_)) {
+            return false;
+        }
         if matches!(body, RequestBody::GetState) && self.send_idle_state(session, role, timeline) {
             return false;
         }

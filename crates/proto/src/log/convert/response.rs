@@ -1,6 +1,7 @@
 //! Conversions of the messages from a log node.
 
 use walbroker_catalog::ConsumerSpec;
+use walbroker_core::Lsn;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{
     Alarm, AppendCredit, Fetched, Flushed, Heartbeat, LeaseReply, PeerStatus, ReadReply,
@@ -23,7 +24,6 @@ convert_structs! {
     StreamData => log_response::Data { epoch, term, lsn, commit_lsn, data }
     ReadReply => log_response::Read { request_id, commit_lsn, data }
     Fetched => log_response::Fetched { state, lsn, data }
-    LeaseReply => log_response::Lease { request_id, is_granted, promise, uploaded_lsn, stored_segments }
     Progress => log_replica_state::Progress {
         flush_lsn, commit_lsn, uploaded_lsn, page_durable_lsn, start_lsn, term, lease, is_verified
     }
@@ -115,7 +115,16 @@ impl Convert<v1::LogResponse> for Response {
             Body::State(inner) => ReplyBody::State(Convert::from_wire(inner)?),
             Body::Read(inner) => ReplyBody::Read(Convert::from_wire(inner)?),
             Body::Fetched(inner) => ReplyBody::Fetched(Convert::from_wire(inner)?),
-            Body::Lease(inner) => ReplyBody::Lease(Convert::from_wire(inner)?),
+            Body::Lease(inner) => match inner.trimmed_lsn {
+                Some(lsn) => ReplyBody::Trimmed(Lsn(lsn)),
+                None => ReplyBody::Lease(LeaseReply {
+                    request_id: inner.request_id,
+                    is_granted: inner.is_granted,
+                    promise: Convert::from_wire(inner.promise)?,
+                    uploaded_lsn: Lsn(inner.uploaded_lsn),
+                    stored_segments: Convert::from_wire(inner.stored_segments)?,
+                }),
+            },
             Body::RangeCompared(inner) => ReplyBody::RangeCompared(Convert::from_wire(inner)?),
             Body::Ingestion(inner) => ReplyBody::Ingestion(Convert::from_wire(inner)?),
             Body::Active(_) => ReplyBody::Active,
@@ -123,6 +132,17 @@ impl Convert<v1::LogResponse> for Response {
         };
         let timeline = Convert::from_wire(wire.timeline)?;
         Ok(Self::Reply { timeline, body })
+    }
+}
+
+fn encode_lease(reply: LeaseReply, trimmed_lsn: Option<u64>) -> log_response::Lease {
+    log_response::Lease {
+        request_id: reply.request_id,
+        is_granted: reply.is_granted,
+        promise: reply.promise.into_wire(),
+        uploaded_lsn: reply.uploaded_lsn.0,
+        stored_segments: reply.stored_segments.into_wire(),
+        trimmed_lsn,
     }
 }
 
@@ -136,7 +156,8 @@ fn encode_reply(body: ReplyBody) -> Body {
         ReplyBody::State(inner) => Body::State(inner.into_wire()),
         ReplyBody::Read(inner) => Body::Read(inner.into_wire()),
         ReplyBody::Fetched(inner) => Body::Fetched(inner.into_wire()),
-        ReplyBody::Lease(inner) => Body::Lease(inner.into_wire()),
+        ReplyBody::Lease(inner) => Body::Lease(encode_lease(inner, None)),
+        ReplyBody::Trimmed(lsn) => Body::Lease(encode_lease(LeaseReply::default(), Some(lsn.0))),
         ReplyBody::RangeCompared(inner) => Body::RangeCompared(inner.into_wire()),
         ReplyBody::Ingestion(inner) => Body::Ingestion(inner.into_wire()),
         ReplyBody::Active => Body::Active(v1::LogEmpty {}),
