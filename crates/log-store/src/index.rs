@@ -14,7 +14,7 @@ use crate::changes::Changes;
 use crate::frame::{FrameHeader, get_appended_data, iter_appended_data};
 use crate::manifest_parts::Part;
 use crate::timeline::{Copier, Extent, Extents, FileState, FileTable, Location, Timeline};
-use crate::timeline_table::TimelineTable;
+use crate::timeline_table::{Slot, SlotHints, TimelineTable};
 
 /// From this length, a timeline's appends in one batch are *large*, and may be read from the log
 /// instead of a buffer.
@@ -166,30 +166,43 @@ fn are_appends_to_one_timeline(left: &&WriteOperation, right: &&WriteOperation) 
 }
 
 impl Index {
-    /// Checks the preconditions of `operations`, which are grouped by timeline.
-    pub(crate) fn check_batch(&self, operations: &[&WriteOperation]) -> Result<(), StoreError> {
+    /// Checks the preconditions of `operations`, which are grouped by timeline. Returns a hint for each.
+    pub(crate) fn check_batch(
+        &self,
+        operations: &[&WriteOperation],
+    ) -> Result<SlotHints, StoreError> {
         let ids = operations
             .iter()
-            .filter_map(|operation| operation.get_timeline_id());
-        self.timelines.prefetch_timelines(ids);
+            .map(|operation| operation.get_timeline_id().unwrap_or_default());
+        let (hints, mut position) = (self.timelines.predict_slots(ids), 0);
         for group in
             operations.chunk_by(|left, right| left.get_timeline_id() == right.get_timeline_id())
         {
+            let hint = hints[position];
+            position += group.len();
             let Some(id) = group[0].get_timeline_id() else {
                 continue;
             };
-            let timeline = self.timelines.find_timeline(id);
+            let slot = self.timelines.resolve_slot(id, hint);
+            let timeline = slot.and_then(|slot| self.timelines.get_timeline(slot));
             let range = timeline.map(|timeline| timeline.start_lsn..timeline.end_lsn);
             group
                 .iter()
                 .try_fold(range, |range, operation| operation.apply_to_range(range))
                 .map_err(|cause| StoreError::InvalidBatch(format!("timeline {id}: {cause}")))?;
         }
-        Ok(())
+        Ok(hints)
     }
 
-    /// Applies the frame at the cursor, whose `operations` have passed [`Self::check_batch`].
-    pub(crate) fn apply_batch(&mut self, header: FrameHeader, operations: &[&WriteOperation]) {
+    /// Applies the frame at the cursor, for whose `operations` [`Self::check_batch`] has returned `hints`.
+    pub(crate) fn apply_batch(
+        &mut self,
+        header: FrameHeader,
+        operations: &[&WriteOperation],
+        mut hints: &[Slot],
+    ) {
+        // The thread has slept during the write, and may now have another core's cache.
+        self.timelines.prefetch_slots(hints);
         let LogCursor {
             salt,
             file_size: size,
@@ -209,7 +222,12 @@ impl Index {
         let mut lengths = iter_appended_data(operations).map(<[u8]>::len);
         for group in operations.chunk_by(are_appends_to_one_timeline) {
             let length: usize = lengths.by_ref().take(group.len()).sum();
-            self.apply_group(group, data_position..data_position + length as u64);
+            self.apply_group(
+                group,
+                hints[0],
+                data_position..data_position + length as u64,
+            );
+            hints = &hints[group.len()..];
             data_position += length as u64;
         }
         self.buffer_allowance = (self.buffer_allowance + frame_allowance as i64)
@@ -225,7 +243,12 @@ impl Index {
     }
 
     /// Applies one operation, or consecutive appends whose bytes are at `log_range`.
-    pub(crate) fn apply_group(&mut self, group: &[&WriteOperation], log_range: Range<u64>) {
+    pub(crate) fn apply_group(
+        &mut self,
+        group: &[&WriteOperation],
+        hint: Slot,
+        log_range: Range<u64>,
+    ) {
         // Metadata is copied so that it does not keep a larger allocation alive.
         if let WriteOperation::SetNodeMetadata { metadata } = group[0] {
             self.node_metadata = Some(Bytes::copy_from_slice(metadata));
@@ -233,7 +256,7 @@ impl Index {
         let Some(id) = group[0].get_timeline_id() else {
             return;
         };
-        let slot = self.timelines.find_slot(id).unwrap_or_else(|| {
+        let slot = self.timelines.resolve_slot(id, hint).unwrap_or_else(|| {
             self.record_change(id, Lsn(0)).metadata = Some(Box::default());
             self.timelines.insert_timeline(Timeline::new(id, Lsn(0), 0))
         });

@@ -264,9 +264,9 @@ impl Scanner<'_> {
             && let Some((header, operations)) = self.read_frame(index.cursor)?
         {
             let operations: Vec<_> = operations.iter().collect();
-            index.check_batch(&operations)?;
+            let hints = index.check_batch(&operations)?;
             last_frame_range = index.cursor.position..index.cursor.position + header.length;
-            index.apply_batch(header, &operations);
+            index.apply_batch(header, &operations, &hints);
         }
         // The process may have ended between the write and the sync of the last frame.
         for (id, _) in index.cursor.split_range(last_frame_range) {
@@ -438,7 +438,7 @@ impl Scanner<'_> {
             }));
         }
         for truncation in truncations {
-            index.apply_group(&[&truncation], 0..0);
+            index.apply_group(&[&truncation], 0, 0..0);
         }
         // A missing file has no extents now, and there is nothing to remove.
         index

@@ -348,11 +348,11 @@ impl LogStore {
             std::thread::sleep(delay);
         }
         let operations = group_by_timeline(operations);
-        let sequence = {
+        let (hints, sequence) = {
             let state = state.lock();
             state.check_failure()?;
-            state.index.check_batch(&operations)?;
-            state.index.cursor.sequence + 1
+            let hints = state.index.check_batch(&operations)?;
+            (hints, state.index.cursor.sequence + 1)
         };
         let (header, prefix) = encode_prefix(sequence, &operations);
         if header.length > MAX_BATCH_BYTES {
@@ -371,7 +371,7 @@ impl LogStore {
         state.get_marker().set_sequence(sequence);
         confirm();
         (state.index).add_buffer_allowance(self.shared.log_files.take_filled_bytes());
-        state.index.apply_batch(header, &operations);
+        state.index.apply_batch(header, &operations, &hints);
         self.shared
             .live_bytes
             .store(state.index.live_bytes, Relaxed);

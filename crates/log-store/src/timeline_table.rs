@@ -5,14 +5,18 @@ use std::hash::BuildHasher;
 use hashbrown::HashTable;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use slab::Slab;
+use smallvec::SmallVec;
 use walbroker_core::TimelineId;
 use walbroker_core::prefetch::prefetch_object;
 
 use crate::block::FileId;
 use crate::timeline::Timeline;
+use crate::traversal::STEP_SIZE;
 
 /// The position of a timeline in a [`TimelineTable`]. A deletion frees it for another timeline.
 pub(crate) type Slot = u32;
+/// Slots that may be vacant, or hold another timeline than the expected one.
+pub(crate) type SlotHints = SmallVec<[Slot; STEP_SIZE]>;
 
 /// A hash map would reserve a whole [`Timeline`] for each empty bucket, and here that takes 5 bytes.
 #[derive(Debug, Default)]
@@ -48,26 +52,35 @@ impl TimelineTable {
         entries.map(|(slot, timeline)| (slot as Slot, timeline))
     }
 
-    /// Loads the timelines of `ids` into the processor's cache, and returns them or, rarely, others.
-    /// The cache misses of each stage overlap, which those of consecutive lookups do not.
-    pub(crate) fn prefetch_timelines(
-        &self,
-        ids: impl Iterator<Item = TimelineId>,
-    ) -> Vec<&Timeline> {
+    /// Returns the probable slot of each of `ids`, and starts to load those timelines. The cache
+    /// misses of each stage overlap, which those of consecutive lookups do not.
+    pub(crate) fn predict_slots(&self, ids: impl Iterator<Item = TimelineId>) -> SlotHints {
         let find_candidate = |id| self.slots.iter_hash(FxBuildHasher.hash_one(id)).next();
-        let candidates = Vec::from_iter(ids.filter_map(find_candidate));
-        let slots = Vec::from_iter(candidates.into_iter().copied());
-        let timelines = slots.into_iter().filter_map(|slot| self.get_timeline(slot));
-        timelines
-            .inspect(|&timeline| prefetch_object(timeline))
-            .collect()
+        let candidates: SmallVec<[_; STEP_SIZE]> = ids.map(find_candidate).collect();
+        let hints = (candidates.iter()).map(|slot| slot.map_or(Slot::MAX, |&slot| slot));
+        let hints: SlotHints = hints.collect();
+        self.prefetch_slots(&hints);
+        hints
     }
 
-    /// Like [`Self::prefetch_timelines`], with the last extent of each.
+    pub(crate) fn prefetch_slots(&self, hints: &[Slot]) {
+        let timelines = hints.iter().filter_map(|&slot| self.get_timeline(slot));
+        timelines.for_each(prefetch_object);
+    }
+
+    /// Like [`Self::find_slot`], without a lookup if `hint` is right.
+    #[inline]
+    pub(crate) fn resolve_slot(&self, id: TimelineId, hint: Slot) -> Option<Slot> {
+        match self.get_timeline(hint) {
+            Some(timeline) if timeline.id == id => Some(hint),
+            _ => self.find_slot(id),
+        }
+    }
+
+    /// Starts to load the timelines of `ids`, with the last extent of each.
     pub(crate) fn prefetch_last_extents(&self, ids: impl Iterator<Item = TimelineId>) {
-        let timelines = self.prefetch_timelines(ids).into_iter();
-        timelines
-            .filter_map(|timeline| timeline.extents.last())
+        (self.predict_slots(ids).iter())
+            .filter_map(|&slot| self.get_timeline(slot)?.extents.last())
             .for_each(prefetch_object);
     }
 

@@ -14,7 +14,7 @@ use crate::shared::Shared;
 use crate::timeline::Extent;
 
 /// The timelines or extents that are processed between two offers of the lock.
-const STEP_SIZE: usize = 32;
+pub(crate) const STEP_SIZE: usize = 32;
 
 impl Shared {
     /// Returns, in id order, at least the timelines that have an extent in one of `files`.
@@ -63,17 +63,21 @@ impl Shared {
     }
 
     /// Returns the index as of one batch, without timelines, and those that have changed since the
-    /// last snapshot in id order. It begins the checkpoint's relocation at that batch.
-    pub(crate) fn take_snapshot(&self) -> (Index, Vec<CapturedTimeline>) {
+    /// last snapshot in id order, in the allocation of the empty `spare`. It begins the checkpoint's
+    /// relocation at that batch.
+    pub(crate) fn take_snapshot(
+        &self,
+        spare: Vec<CapturedTimeline>,
+    ) -> (Index, Vec<CapturedTimeline>) {
         let guard = self.snapshot_lock.lock();
         let mut state = self.state.lock();
-        let snapshot = state.index.begin_snapshot();
+        let snapshot = state.index.begin_snapshot(spare);
         while state.index.capture_timelines(STEP_SIZE) {
             MutexGuard::bump(&mut state);
         }
         let mut timelines = state.index.finish_snapshot();
         drop((state, guard));
-        timelines.sort_unstable_by_key(|timeline| timeline.id);
+        timelines.sort_by_cached_key(|timeline| timeline.id);
         (snapshot, timelines)
     }
 
