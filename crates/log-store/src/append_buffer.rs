@@ -83,8 +83,8 @@ impl AppendBuffer {
     }
 
     /// Loads the records of several timelines, each from a position back to an LSN, into the
-    /// processor's cache. Following their links in turn overlaps the cache misses.
-    pub(crate) fn prefetch_records(&self, mut chains: Vec<(u64, Lsn)>) {
+    /// processor's cache. Following their links in turn overlaps the cache misses. It empties `chains`.
+    pub(crate) fn prefetch_records(&self, chains: &mut Vec<(u64, Lsn)>) {
         let mut byte_count = 0;
         while chains.len() > 1 && byte_count < MAX_PREFETCH_BYTES {
             chains.retain_mut(|(position, start_lsn)| {
@@ -100,6 +100,7 @@ impl AppendBuffer {
                 has_previous
             });
         }
+        chains.clear();
     }
 
     /// Appends `range` to `output`, following the records back from `position`. Where records

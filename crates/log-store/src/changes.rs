@@ -16,7 +16,8 @@ pub(crate) struct Change {
     pub(crate) metadata: Option<Box<[u8]>>,
 }
 
-type ChangeMap = IndexMap<TimelineId, Change, FxBuildHasher>;
+/// A snapshot takes the values, which is cheaper than removing their keys.
+type ChangeMap = IndexMap<TimelineId, Option<Change>, FxBuildHasher>;
 
 /// A changed timeline as of one batch.
 #[derive(Debug)]
@@ -31,15 +32,24 @@ pub(crate) struct CapturedTimeline {
 pub(crate) struct Changes {
     recent: ChangeMap,
     /// The changes of the snapshot in progress. Each timeline is captured before its next change.
+    /// Between snapshots it is empty, and keeps its allocation for `recent`.
     uncaptured: ChangeMap,
+    /// The entries of `uncaptured` that [`Index::capture_timelines`] has passed.
+    visited_count: usize,
     captured: Vec<CapturedTimeline>,
     /// The end of the append buffer when the last snapshot began.
     buffer_position: u64,
 }
 
 impl Changes {
+    /// Frees the allocation that the next snapshot would reuse. No snapshot is in progress.
+    pub(crate) fn release_spare_memory(&mut self) {
+        self.uncaptured = ChangeMap::default();
+        self.recent.shrink_to_fit();
+    }
+
     pub(crate) fn find_metadata(&self, id: TimelineId) -> Option<&[u8]> {
-        self.recent.get(&id)?.metadata.as_deref()
+        self.recent.get(&id)?.as_ref()?.metadata.as_deref()
     }
 
     /// Returns whether an append to `timeline` needs no [`Index::record_change`], because an
@@ -58,7 +68,8 @@ impl Changes {
 
     fn lower_lsn(&mut self, id: TimelineId, lsn: Lsn) -> &mut Change {
         let metadata = None;
-        let change = self.recent.entry(id).or_insert(Change { lsn, metadata });
+        let entry = self.recent.entry(id).or_default();
+        let change = entry.get_or_insert(Change { lsn, metadata });
         change.lsn = change.lsn.min(lsn);
         change
     }
@@ -67,21 +78,22 @@ impl Changes {
 impl Index {
     /// Precedes each change of a timeline, which leaves its extents below `lsn` where they are.
     pub(crate) fn record_change(&mut self, id: TimelineId, lsn: Lsn) -> &mut Change {
-        if let Some(change) = self.changes.uncaptured.swap_remove(&id) {
+        if let Some(change) = self.changes.uncaptured.get_mut(&id).and_then(Option::take) {
             self.capture_timeline(id, change);
         }
         self.changes.lower_lsn(id, lsn)
     }
 
     /// Returns a copy without timelines. Once [`Self::capture_timelines`] has returned false,
-    /// [`Self::finish_snapshot`] returns the changed ones in their present state.
-    pub(crate) fn begin_snapshot(&mut self) -> Self {
+    /// [`Self::finish_snapshot`] returns the changed ones in their present state, in `captured`.
+    pub(crate) fn begin_snapshot(&mut self, captured: Vec<CapturedTimeline>) -> Self {
         self.buffer.seal_chunk();
         self.begin_relocation(Copier::Checkpoint);
         let changes = &mut self.changes;
         changes.buffer_position = self.buffer.get_end_position();
-        changes.uncaptured = std::mem::take(&mut changes.recent);
-        changes.captured.reserve_exact(changes.uncaptured.len());
+        std::mem::swap(&mut changes.uncaptured, &mut changes.recent);
+        (changes.captured, changes.visited_count) = (captured, 0);
+        changes.captured.reserve(changes.uncaptured.len());
         Self {
             node_metadata: self.node_metadata.clone(),
             buffer: self.buffer.clone(),
@@ -91,18 +103,26 @@ impl Index {
 
     /// Captures up to `max_count` timelines, and returns whether more remain.
     pub(crate) fn capture_timelines(&mut self, max_count: usize) -> bool {
-        let uncaptured = &mut self.changes.uncaptured;
-        let changes = Vec::from_iter(std::iter::from_fn(|| uncaptured.pop()).take(max_count));
-        self.timelines
-            .prefetch_last_extents(changes.iter().map(|(id, _)| *id));
-        for (id, change) in changes {
-            self.capture_timeline(id, change);
+        let (start, total_count) = (self.changes.visited_count, self.changes.uncaptured.len());
+        let positions = start..total_count.min(start + max_count);
+        let ids = self.changes.uncaptured[positions.clone()].keys();
+        self.timelines.prefetch_last_extents(ids.copied());
+        self.changes.visited_count = positions.end;
+        for position in positions {
+            if let Some((&id, change)) = self.changes.uncaptured.get_index_mut(position)
+                && let Some(change) = change.take()
+            {
+                self.capture_timeline(id, change);
+            }
         }
-        !self.changes.uncaptured.is_empty()
+        self.changes.visited_count < total_count
     }
 
     pub(crate) fn finish_snapshot(&mut self) -> Vec<CapturedTimeline> {
-        self.changes.uncaptured = ChangeMap::default();
+        let uncaptured = &mut self.changes.uncaptured;
+        let capacity = 2 * uncaptured.len();
+        uncaptured.clear();
+        uncaptured.shrink_to(capacity);
         std::mem::take(&mut self.changes.captured)
     }
 

@@ -40,6 +40,8 @@ pub(crate) struct Compactor {
     pub(crate) boot: Boot,
     /// The sequence of entries that follows the manifest's parts.
     recent_entries: Bytes,
+    /// Empty. A busy store reuses its allocation, which would cause page faults in each checkpoint.
+    spare_timelines: Vec<CapturedTimeline>,
     /// The parts that only the manifest on the disk still lists.
     pub(crate) merged_parts: Vec<FileId>,
     /// Whether checkpoints may leave the disk to commits. True once background threads run them.
@@ -56,6 +58,7 @@ impl Compactor {
             has_erasure_flag: false,
             boot,
             recent_entries,
+            spare_timelines: Vec::new(),
             merged_parts: Vec::new(),
             is_paced: false,
             checkpoint_time: Instant::now(),
@@ -85,6 +88,10 @@ impl Compactor {
         if is_due {
             self.write_checkpoint()?;
         }
+        if activity != Activity::Busy {
+            self.spare_timelines = Vec::new();
+            (self.shared.state.lock().index.changes).release_spare_memory();
+        }
         if activity == Activity::Idle {
             self.shared.log_files.remove_unused_files()?;
         }
@@ -96,7 +103,8 @@ impl Compactor {
     /// Copies the append buffer to a run, adds the changed timelines to the manifest, and removes the
     /// files that it then does not need.
     pub(crate) fn write_checkpoint(&mut self) -> Result<(), StoreError> {
-        let (mut snapshot, mut timelines) = self.shared.take_snapshot();
+        let spare = std::mem::take(&mut self.spare_timelines);
+        let (mut snapshot, mut timelines) = self.shared.take_snapshot(spare);
         let result = self
             .save_erasure_flag()
             .and_then(|()| self.copy_buffer(&mut snapshot, &mut timelines))
@@ -110,7 +118,10 @@ impl Compactor {
                 .restore_changes(timelines);
             return result;
         }
-        drop(timelines);
+        let timeline_count = timelines.len();
+        timelines.clear();
+        timelines.shrink_to(2 * timeline_count);
+        self.spare_timelines = timelines;
         let level = self.shared.state.lock().format_level;
         if level > FormatLevel::POSITIONAL
             && self.recent_entries.len() > self.shared.limits.recent_entry_bytes
@@ -169,6 +180,7 @@ impl Compactor {
     ) -> Result<(), StoreError> {
         let mut selector =
             Selector::new(|location: Location| location.to_file().is_none(), u64::MAX);
+        selector.selections.reserve_exact(timelines.len());
         for (_, suffix) in timelines.iter().flat_map(|timeline| &timeline.content) {
             _ = selector.select_extents(suffix);
         }
@@ -187,8 +199,15 @@ impl Compactor {
         drop(state);
 
         snapshot.files.extend(relocation.files);
+        let mut index = 0;
         for (id, copy) in relocation.extents {
-            let index = timelines.partition_point(|timeline| timeline.id < id);
+            // The copies are in id order, first the short ones and then the long ones.
+            if timelines[index].id > id {
+                index = 0;
+            }
+            while timelines[index].id < id {
+                index += 1;
+            }
             if let Some((_, suffix)) = &mut timelines[index].content {
                 suffix.relocate_extent(copy, &mut snapshot.files);
             }
@@ -202,6 +221,10 @@ impl Compactor {
             Entry::from_captured(timeline).append_to_sequence(&mut new_entries);
         }
         let has_parts = !self.shared.state.lock().index.manifest_parts.is_empty();
+        if has_parts && self.recent_entries.is_empty() {
+            self.recent_entries = new_entries.into();
+            return Ok(());
+        }
         let mut merged = Vec::with_capacity(self.recent_entries.len() + new_entries.len());
         let sequences = [self.recent_entries.clone(), new_entries.into()].map(to_pieces);
         merge_sequences(sequences, |entry, _| {

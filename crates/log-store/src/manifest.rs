@@ -14,7 +14,7 @@ use walbroker_core::{ClusterId, FormatLevel, Lsn, NodeId, TimelineId};
 use crate::block::{BLOCK_SIZE, FileId};
 use crate::directory::Directory;
 use crate::index::{Index, LogCursor};
-use crate::manifest_entry::{Entry, StoredExtent, Update, merge_sequences, to_pieces};
+use crate::manifest_entry::{Entry, StoredExtents, Update, merge_sequences, to_pieces};
 use crate::manifest_parts::Part;
 use crate::timeline::{FileState, Location, Timeline};
 use crate::{FileSystem, OsFileSystem, StoreError};
@@ -128,7 +128,7 @@ struct PositionalEntry<'a> {
     start_lsn: Lsn,
     #[serde(with = "serde_bytes")]
     metadata: &'a [u8],
-    extents: Vec<StoredExtent>,
+    extents: StoredExtents,
 }
 
 /// Returns the manifest's own file. `index` needs no timelines. At level 1, it has no parts.

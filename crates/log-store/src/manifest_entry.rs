@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::StoreError;
@@ -12,6 +13,8 @@ use crate::changes::CapturedTimeline;
 
 /// The file, the payload offset and the length.
 pub(crate) type StoredExtent = (FileId, u32, u32);
+/// A checkpoint gives most timelines one extent, and merging their entries would mostly allocate.
+pub(crate) type StoredExtents = SmallVec<[StoredExtent; 4]>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Entry<'a> {
@@ -30,7 +33,7 @@ pub(crate) struct Update<'a> {
     #[serde(borrow, with = "serde_bytes")]
     pub(crate) metadata: Option<&'a [u8]>,
     /// The rest of the timeline.
-    pub(crate) extents: Vec<StoredExtent>,
+    pub(crate) extents: StoredExtents,
 }
 
 impl<'a> Update<'a> {
@@ -72,7 +75,7 @@ impl<'a> Entry<'a> {
             start_lsn: *start_lsn,
             unchanged_length: suffix.start_lsn - *start_lsn,
             metadata: timeline.change.metadata.as_deref(),
-            extents: Vec::from_iter(suffix.extents.iter().map(|extent| {
+            extents: SmallVec::from_iter(suffix.extents.iter().map(|extent| {
                 let file = extent.location.to_file();
                 let file = file.expect("a checkpoint has copied every buffered extent");
                 (file, extent.offset, extent.length)
@@ -98,11 +101,20 @@ impl<'a> Entry<'a> {
     }
 
     pub(crate) fn append_to_sequence(&self, sequence: &mut Vec<u8>) {
-        let length = postcard::experimental::serialized_size(self).expect(SERIALIZABLE);
-        postcard::to_io(&(length, self), sequence).expect(SERIALIZABLE);
+        // The length precedes the entry, and usually takes one byte.
+        let start = sequence.len();
+        sequence.push(0);
+        postcard::to_io(self, &mut *sequence).expect(SERIALIZABLE);
+        let mut buffer = [0; MAX_LENGTH_BYTES];
+        let length = postcard::to_slice(&(sequence.len() - start - 1), &mut buffer);
+        match length.expect(SERIALIZABLE) {
+            [byte] => sequence[start] = *byte,
+            bytes => drop(sequence.splice(start..=start, bytes.iter().copied())),
+        }
     }
 }
 
+const MAX_LENGTH_BYTES: usize = 10;
 const SERIALIZABLE: &str = "an entry is serializable";
 
 /// Yields a sequence in pieces, whose ends need not be those of entries.

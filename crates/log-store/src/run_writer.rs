@@ -155,6 +155,7 @@ impl<'a> Output<'a> {
         let mut sink = self.writer.sink;
         let payload_size = sink.shared.limits.file_size / BLOCK_SIZE as u64 * PAYLOAD_SIZE as u64;
         let mut position = 0;
+        (relocation.extents).reserve_exact(self.ranges.len() + sink.finished_files.len());
         for (timeline, mut range) in self.ranges {
             while !range.is_empty() {
                 let (id, _) = sink.finished_files[(position / payload_size) as usize];
@@ -267,7 +268,9 @@ pub(crate) fn write_run(
         data: Vec::new(),
     };
     let work_start = &Cell::new(Instant::now());
+    let mut chain_buffer = Vec::new();
     let mut outputs = [(); 2].map(|()| Output::new(shared, target, work_start));
+    outputs[0].ranges.reserve_exact(selections.len());
     for (selection_index, selection) in selections.iter().enumerate() {
         if selection_index % PREFETCH_TIMELINE_COUNT == 0 {
             let next = selections[selection_index..]
@@ -276,7 +279,8 @@ pub(crate) fn write_run(
             let extents = next.flat_map(|selection| &selection.extents);
             let chains = extents
                 .filter_map(|extent| Some((extent.location.resolve_file().err()?, extent.lsn)));
-            buffer.prefetch_records(chains.collect());
+            chain_buffer.extend(chains);
+            buffer.prefetch_records(&mut chain_buffer);
         }
         for extents in selection
             .extents

@@ -132,6 +132,9 @@ impl Extent {
     }
 }
 
+/// Otherwise each of the first checkpoints after a merge would move a timeline's extents.
+const MIN_EXTENT_GROWTH: usize = 3;
+
 /// An idle timeline usually has at most one extent, and so needs no allocation.
 pub(crate) type Extents = SmallVec<[Extent; 1]>;
 
@@ -201,10 +204,10 @@ impl Timeline {
         }
     }
 
-    /// Grows by a quarter, because most timelines have few extents, and many grow in step.
+    /// Grows by about a quarter, because most timelines have few extents, and many grow in step.
     fn insert_extent(&mut self, index: usize, extent: Extent) {
         if self.extents.len() == self.extents.capacity() {
-            self.extents.reserve_exact(1 + self.extents.len() / 4);
+            (self.extents).reserve_exact(MIN_EXTENT_GROWTH + self.extents.len() / 4);
         }
         self.extents.insert(index, extent);
     }
@@ -280,6 +283,12 @@ impl Timeline {
             self.seal_tail();
         }
         let overlap = self.find_overlap(&range);
+        if let ([extent], Some(copy)) = (&mut self.extents[overlap.clone()], replacement)
+            && (extent.lsn, extent.length) == (copy.lsn, copy.length)
+        {
+            std::mem::replace(extent, copy).remove_reference(files);
+            return copy.add_reference(files);
+        }
         let prefix = self.extents[overlap.start].intersect_range(Lsn(0)..range.start);
         let suffix = self.extents[overlap.end - 1].intersect_range(range.end..Lsn(u64::MAX));
         let inserted = [prefix, replacement, suffix].into_iter().flatten();
@@ -290,7 +299,8 @@ impl Timeline {
             extent.add_reference(files);
             self.insert_extent(index, extent);
         }
-        if self.extents.capacity() > self.extents.len() * 3 / 2 {
+        let length = self.extents.len();
+        if length <= 1 || self.extents.capacity() > length * 3 / 2 + MIN_EXTENT_GROWTH {
             self.extents.shrink_to_fit();
         }
     }

@@ -273,7 +273,7 @@ fn snapshot_excludes_batches_between_its_steps() {
             fixture.run_compaction_step(Activity::Idle).unwrap();
             fixture.write_random_batch().unwrap();
             let expected = fixture.model.clone();
-            shared.state.lock().index.begin_snapshot();
+            shared.state.lock().index.begin_snapshot(Vec::new());
             fixture.write_random_batch().unwrap();
             while shared.state.lock().index.capture_timelines(1) {
                 fixture.write_random_batch().unwrap();
