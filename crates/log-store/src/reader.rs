@@ -19,6 +19,12 @@ const MIN_DIRECT_LENGTH: u32 = 64 << 10;
 /// A buffered read loads the aligned range of this size around it. Catch-up reads a little of
 /// every timeline, which then costs fewer device reads than extents. Larger ones delay syncs.
 const PREFETCH_SIZE: u64 = 64 << 10;
+/// A range of this length, such as a segment, loads only its own blocks.
+/// Its neighbors are mostly other nodes' to upload.
+const MIN_EXACT_READ_BYTES: u64 = 256 << 10;
+
+/// The extents of one read that load at the same time. A sync may wait behind them.
+const MAX_PREFETCH_COUNT: usize = 8;
 
 /// The space and the traffic of a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -60,15 +66,19 @@ impl LogReader {
         let (parts, buffer, _pins) = self.find_parts(timeline, range.clone())?;
         let mut output = Vec::with_capacity((range.end - range.start) as usize);
         let mut window = ReadWindow::default();
-        for part in parts {
-            match part {
-                Part::Memory(position, range) => buffer.read_range(position, range, &mut output),
-                Part::File(request) => self
-                    .prefetch_blocks(&request)
-                    .and_then(|()| {
-                        window.read_payload(&self.shared.directory, &request, &mut output)
-                    })
-                    .map_err(|error| self.report_error(error))?,
+        let is_exact = range.end - range.start >= MIN_EXACT_READ_BYTES;
+        for parts in parts.chunks(MAX_PREFETCH_COUNT) {
+            let result = (parts.iter()).try_for_each(|part| self.prefetch_part(part, is_exact));
+            result.map_err(|error| self.report_error(error))?;
+            for part in parts {
+                match part {
+                    Part::Memory(position, range) => {
+                        buffer.read_range(*position, range.clone(), &mut output)
+                    }
+                    Part::File(request) => window
+                        .read_payload(&self.shared.directory, request, &mut output)
+                        .map_err(|error| self.report_error(error))?,
+                }
             }
         }
         Ok(output.into())
@@ -144,15 +154,25 @@ impl LogReader {
         Ok((parts, buffer.unwrap_or_default(), state.pin_files(files)))
     }
 
-    fn prefetch_blocks(&self, request: &ReadRequest) -> Result<(), StoreError> {
-        if request.mode != OpenMode::ReadBuffered {
+    fn prefetch_part(&self, part: &Part, is_exact: bool) -> Result<(), StoreError> {
+        let Part::File(
+            request @ ReadRequest {
+                mode: OpenMode::ReadBuffered,
+                ..
+            },
+        ) = part
+        else {
             return Ok(());
-        }
-        let directory = &self.shared.directory;
-        let offset = (get_block_range(&request.range).start * BLOCK_SIZE) as u64;
+        };
+        let (directory, blocks) = (&self.shared.directory, get_block_range(&request.range));
+        let offset = (blocks.start * BLOCK_SIZE) as u64;
+        let (offset, length) = match is_exact {
+            true => (offset, (blocks.len() * BLOCK_SIZE) as u64),
+            false => (offset - offset % PREFETCH_SIZE, PREFETCH_SIZE),
+        };
         directory
             .get_read_handle(request.key.id, request.mode)?
-            .prefetch_range(offset - offset % PREFETCH_SIZE, PREFETCH_SIZE)
+            .prefetch_range(offset, length)
             .map_err(|error| StoreError::from_read(&directory.get_path(request.key.id), error))
     }
 
