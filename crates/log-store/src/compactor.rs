@@ -158,6 +158,8 @@ impl Compactor {
             .store(manifest.len() as u64, Relaxed);
         let mut state = self.shared.state.lock();
         state.checkpoint_position = cursor.position;
+        state.buffer_limit =
+            (self.shared.limits).compute_buffer_limit(state.buffer_limit, timeline_count);
         self.shared.update_checkpoint_backlog(&state);
         drop(state);
         self.shared.update_merge_backlog();

@@ -19,10 +19,13 @@ pub(crate) const MAX_MERGE_RUN_COUNT: usize = 48;
 /// Tiny runs would accumulate on a store with little traffic, so this many are joined.
 const MAX_TINY_RUN_COUNT: usize = 8;
 
+/// Each timeline of a checkpoint costs an extent and an entry of the manifest, and later a merge.
+const BUFFER_BYTES_PER_TIMELINE: u64 = 4 << 10;
+
 /// Sizes that follow from the disk budget.
 ///
 /// Compaction's temporary space stays under an eighth of the budget: a checkpoint writes up to
-/// twice `buffer_bytes` (2/48) and a reclamation two files (2/128), while a merge holds partly
+/// twice the buffer (2/48) and a reclamation two files (2/128), while a merge holds partly
 /// copied input (1/24), copied input (1/64) and one output file (1/128).
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -30,8 +33,10 @@ pub(crate) struct Limits {
     pub(crate) pressure_bytes: u64,
     /// The size of a log file, and the maximum size of a run file.
     pub(crate) file_size: u64,
-    /// The buffered bytes that trigger a checkpoint. It bounds memory.
+    /// The least number of buffered bytes that triggers a checkpoint. It bounds memory.
     pub(crate) buffer_bytes: u64,
+    /// How many times as large the buffer may become while many timelines are active.
+    pub(crate) max_buffer_factor: u64,
     /// The log length that triggers a checkpoint. It bounds the restart time.
     pub(crate) replay_bytes: u64,
     /// The size of unreferenced files that triggers a checkpoint.
@@ -63,6 +68,7 @@ impl Limits {
             pressure_bytes: budget / 3,
             file_size: (budget / 128).min(16 * MIB) / BLOCK_SIZE as u64 * BLOCK_SIZE as u64,
             buffer_bytes: buffer_bytes - jitter,
+            max_buffer_factor: (budget / 48 / buffer_bytes).min(3),
             replay_bytes: 128 * MIB,
             unreferenced_bytes: (budget / 64).min(96 * MIB),
             spare_bytes: (budget / 64).min(160 * MIB),
@@ -86,6 +92,15 @@ impl Limits {
             merge_bytes: self.merge_bytes.min(other.merge_bytes),
             ..self
         }
+    }
+
+    /// Returns the buffered bytes that trigger the next checkpoint, after one of `timeline_count`
+    /// timelines whose trigger was `previous_bytes`. A checkpoint that came early lowers it only a little.
+    pub(crate) fn compute_buffer_limit(&self, previous_bytes: u64, timeline_count: usize) -> u64 {
+        (timeline_count as u64 * BUFFER_BYTES_PER_TIMELINE)
+            .max(previous_bytes - previous_bytes / 8)
+            .min(self.buffer_bytes.saturating_mul(self.max_buffer_factor))
+            .max(self.buffer_bytes)
     }
 
     fn get_max_young_extent_count(&self) -> u64 {

@@ -51,6 +51,8 @@ pub(crate) struct State {
     pub(crate) format_level: FormatLevel,
     /// The log position from which a restart would replay.
     pub(crate) checkpoint_position: u64,
+    /// See [`Limits::compute_buffer_limit`].
+    pub(crate) buffer_limit: u64,
     /// `None` once the store is closed.
     pub(crate) marker: Option<Marker>,
     /// The files that await a [`crate::LogRepairer`]. `None` if there is none, so corruption is fatal.
@@ -87,6 +89,7 @@ impl Shared {
             live_bytes: AtomicU64::new(index.live_bytes),
             state: Mutex::new(State {
                 checkpoint_position: index.cursor.position,
+                buffer_limit: limits.buffer_bytes,
                 index,
                 format_level,
                 marker: Some(marker),
@@ -206,7 +209,7 @@ impl State {
     /// Returns the work that awaits a checkpoint, as a percentage of the amount that triggers one.
     pub(crate) fn get_backlog_percent(&self, limits: &Limits) -> u64 {
         let replay_bytes = self.index.cursor.position - self.checkpoint_position;
-        (100 * self.index.buffer.get_size() / limits.buffer_bytes)
+        (100 * self.index.buffer.get_size() / self.buffer_limit)
             .max(100 * replay_bytes / limits.replay_bytes)
     }
 }
