@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use walbroker_core::FormatLevel;
 use walbroker_core::storage::WriteOperation;
+use walbroker_core::{FormatLevel, TimelineId};
 use walbroker_log_node_core::DiskUsage;
 use walbroker_log_store::{LogReader, LogRepairer, LogStore, StoreError};
 use walbroker_remote_store::DetachedFiles;
@@ -32,6 +32,9 @@ const OPERATION_BYTES: usize = 128;
 /// On a slower disk, writing on the loop's thread would delay streams and reads. A loop that would
 /// pause anyway tolerates the length of its pause.
 const MAX_INLINE_DURATION: Duration = Duration::from_millis(3);
+
+/// They take a few milliseconds, and those of 667,000 replicas take 8 s.
+const MAX_REWRITES_PER_TICK: usize = 4096;
 
 type WriteResult = Result<(), StoreError>;
 /// Shared with [`RunningDigests`], whose thread usually frees it.
@@ -156,6 +159,11 @@ impl Disk {
     /// Waits until the started write is durable, or the store fails. Cancel-safe.
     pub(crate) async fn wait_for_sync(&mut self) -> WriteResult {
         (self.results.recv().await).expect("`shared` holds a sender")
+    }
+
+    /// Returns the timelines whose metadata the caller must write again in this tick.
+    pub(crate) fn take_missing_metadata(&self) -> Vec<TimelineId> {
+        self.repairer.take_missing_metadata(MAX_REWRITES_PER_TICK)
     }
 
     pub(crate) fn get_usage(&self) -> DiskUsage {

@@ -291,6 +291,7 @@ impl EventLoop {
             self.progress.answer_query(&spec, progress);
         }
         self.prefetcher.handle_tick(self.clock.now());
+        (self.node).rewrite_metadata(&self.disk.take_missing_metadata());
         self.disk.publish_stall(self.node.is_writing());
         self.node
             .handle_tick(self.clock.now(), self.disk.get_usage());

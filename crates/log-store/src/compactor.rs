@@ -77,12 +77,14 @@ impl Compactor {
         let state = self.shared.state.lock();
         state.check_failure()?;
         let backlog_percent = state.get_backlog_percent(&self.shared.limits);
+        let finishes_repair = state.index.can_finish_manifest_repair();
         drop(state);
         let limits = self.shared.get_current_limits();
         self.shared
             .log_files
             .limit_spare_files(limits.spare_bytes)?;
         let is_due = backlog_percent >= 100
+            || finishes_repair
             || is_release_due(&self.shared.clone_files(), &limits, activity)
             || (!self.merged_parts.is_empty() && activity != Activity::Busy);
         if is_due {
@@ -103,6 +105,7 @@ impl Compactor {
     /// Copies the append buffer to a run, adds the changed timelines to the manifest, and removes the
     /// files that it then does not need.
     pub(crate) fn write_checkpoint(&mut self) -> Result<(), StoreError> {
+        let finishes_repair = self.shared.state.lock().index.can_finish_manifest_repair();
         let spare = std::mem::take(&mut self.spare_timelines);
         let (mut snapshot, mut timelines) = self.shared.take_snapshot(spare);
         let result = self
@@ -122,6 +125,9 @@ impl Compactor {
         timelines.clear();
         timelines.shrink_to(2 * timeline_count);
         self.spare_timelines = timelines;
+        if finishes_repair {
+            self.finish_manifest_repair();
+        }
         let level = self.shared.state.lock().format_level;
         if level > FormatLevel::POSITIONAL
             && self.recent_entries.len() > self.shared.limits.recent_entry_bytes

@@ -13,6 +13,7 @@ use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE};
 use crate::changes::Changes;
 use crate::frame::{FrameHeader, get_appended_data, iter_appended_data};
 use crate::manifest_parts::Part;
+use crate::manifest_repair::ManifestRepair;
 use crate::timeline::{Copier, Extent, Extents, FileState, FileTable, Location, Timeline};
 use crate::timeline_table::{Slot, SlotHints, TimelineTable};
 
@@ -151,6 +152,7 @@ pub(crate) struct Index {
     pub(crate) changes: Changes,
     /// The parts that the next manifest lists, oldest first.
     pub(crate) manifest_parts: Vec<Part>,
+    pub(crate) manifest_repair: Option<ManifestRepair>,
     /// For each [`Copier`], the timelines whose end has fallen since it began, and their lowest end.
     /// Only below that is its copy current.
     pub(crate) truncations: [FxHashMap<TimelineId, Lsn>; 2],
@@ -270,7 +272,11 @@ impl Index {
             }
             WriteOperation::Truncate { lsn, .. } => self.record_truncation(id, lsn..end_lsn),
             WriteOperation::SetMetadata { ref metadata, .. } => {
-                self.record_change(id, end_lsn).metadata = Some(metadata[..].into())
+                let lsn = match self.complete_timeline(id) {
+                    true => Lsn(0),
+                    false => end_lsn,
+                };
+                self.record_change(id, lsn).metadata = Some(metadata[..].into())
             }
             _ => _ = self.record_change(id, end_lsn),
         }
@@ -299,6 +305,7 @@ impl Index {
             WriteOperation::Delete { .. } => {
                 timeline.reset_range(Lsn(0), files);
                 self.has_deletion = true;
+                self.complete_timeline(id);
                 return self.timelines.remove_timeline(slot);
             }
             WriteOperation::SetMetadata { .. } | WriteOperation::SetNodeMetadata { .. } => {}

@@ -51,6 +51,7 @@ mod log_writer;
 mod manifest;
 mod manifest_entry;
 mod manifest_parts;
+mod manifest_repair;
 mod marker;
 mod merger;
 mod policy;

@@ -112,8 +112,13 @@ impl Merger {
             let is_paced = self.is_paced && self.reclamation_time.elapsed() >= MIN_PACED_INTERVAL;
             self.reclaim_files(files, is_paced)?;
         }
-        self.advance_erasure(Instant::now())?;
-        Ok(self.merge_due_parts()? | self.advance_merge()? | files.is_some())
+        // Both read the manifest's parts.
+        let mut has_merged_parts = false;
+        if self.shared.state.lock().index.manifest_repair.is_none() {
+            self.advance_erasure(Instant::now())?;
+            has_merged_parts = self.merge_due_parts()?;
+        }
+        Ok(has_merged_parts | self.advance_merge()? | files.is_some())
     }
 
     fn advance_merge(&mut self) -> Result<bool, StoreError> {

@@ -51,6 +51,7 @@ impl Damage {
 
 /// While one exists, a corrupt block fails only the reads that need it, and pauses reclamation and
 /// merging. Its owner must end that state with [`Self::replace_ranges`] or [`Self::abandon_repair`].
+/// The owner also polls [`Self::take_missing_metadata`].
 #[derive(Clone)]
 pub struct LogRepairer {
     pub(crate) shared: Arc<Shared>,

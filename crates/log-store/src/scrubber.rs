@@ -53,7 +53,9 @@ impl Scrubber {
         }
         let (files, parts) = {
             let index = &shared.state.lock().index;
-            (index.files.clone(), index.manifest_parts.clone())
+            // A repair removes parts on another thread.
+            let parts = (index.manifest_repair.is_none()).then(|| index.manifest_parts.clone());
+            (index.files.clone(), parts.unwrap_or_default())
         };
         let part_ids = parts.iter().map(|part| part.key.id);
         let files: FxHashSet<_> = files.into_keys().chain(part_ids).collect();
@@ -71,7 +73,7 @@ impl Scrubber {
         let Some(id) = self.remaining_files.pop() else {
             return Ok(());
         };
-        // Only this thread makes a part obsolete.
+        // Only this thread begins a repair, or otherwise makes a part obsolete.
         if let Some(part) = parts.iter().find(|part| part.key.id == id) {
             let mut start_time = Instant::now();
             return part.read_pieces(&shared.directory).try_for_each(|piece| {

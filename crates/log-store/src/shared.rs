@@ -168,14 +168,16 @@ impl State {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
-    /// Returns whether `error` is the corruption of log bytes, which a repairer will now handle.
+    /// Returns whether `error` is the corruption of a file of blocks, which a repairer will now handle.
     pub(crate) fn defer_corruption(&mut self, error: &StoreError) -> bool {
         if let (StoreError::Corrupt(corruption), Some(files)) = (error, &mut self.damaged_files)
             && let Some(name) = corruption.path.file_name()
-            && let Some(id @ (FileId::Log(_) | FileId::Run(_))) =
-                FileId::parse_name(&name.to_string_lossy())
+            && let Some(id) = FileId::parse_name(&name.to_string_lossy())
         {
-            files.insert(id, corruption.clone());
+            match id {
+                FileId::Manifest(_) => self.index.begin_manifest_repair(corruption),
+                _ => _ = files.insert(id, corruption.clone()),
+            }
             return true;
         }
         false

@@ -137,24 +137,62 @@ fn manifest_keeps_level_1_until_the_level_is_raised_and_never_returns_to_it() {
     assert_eq!(count_parts(&fixture), 1);
 }
 
+/// Flips a bit of the oldest part, truncates it or removes it, for a `kind` of 0, 1 or 2.
+fn damage_part(fixture: &Fixture, kind: u64) {
+    edit_files(fixture, |files| {
+        let name = files.keys().find(|name| name.ends_with(".manifest"));
+        let name = name.unwrap().clone();
+        match (kind, files.get_mut(&name).unwrap()) {
+            (0, data) => data[300_000] ^= 1,
+            (1, data) => data.truncate(300_000),
+            _ => drop(files.remove(&name)),
+        }
+    });
+}
+
+fn merge_all_parts(fixture: &mut Fixture) -> Result<bool, StoreError> {
+    let store = fixture.get_store();
+    let result = store.merger.lock().merge_parts(0).map(|()| true);
+    store.create_reader().shared.finish_step(result)
+}
+
 #[test]
-fn damaged_part_is_found_by_a_merge_or_a_start_and_leaves_the_disk_empty() {
-    for (kind, is_merged) in (0..3).flat_map(|kind| [(kind, false), (kind, true)]) {
+fn running_store_replaces_a_damaged_part_and_loses_nothing() {
+    for kind in 0..3 {
         let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
         let repairer = fixture.get_store().create_repairer();
-        edit_files(&fixture, |files| {
-            let name = files.keys().find(|name| name.ends_with(".manifest"));
-            let name = name.unwrap().clone();
-            match (kind, files.get_mut(&name).unwrap()) {
-                (0, data) => data[300_000] ^= 1,
-                (1, data) => data.truncate(300_000),
-                _ => drop(files.remove(&name)),
-            }
-        });
+        assert_eq!(repairer.take_missing_metadata(100), []);
+        damage_part(&fixture, kind);
+        merge_all_parts(&mut fixture).unwrap();
+        while let timelines = repairer.take_missing_metadata(300)
+            && !timelines.is_empty()
+        {
+            // Random batches, checkpoints and merges overlap the repair.
+            fixture.write_random_batch().unwrap();
+            fixture.append_bytes(1000..4000, 3);
+            fixture.write_checkpoint();
+            fixture.run_compaction_step(Activity::Busy).unwrap();
+            let operations = Vec::from_iter(timelines.into_iter().filter_map(|timeline| {
+                let metadata = fixture.model.timelines.get(&timeline)?.metadata.clone();
+                Some(WriteOperation::SetMetadata { timeline, metadata })
+            }));
+            fixture.write_batch(operations);
+        }
+        fixture.finish_compaction(Activity::Busy);
+        assert!(fixture.model.timelines.len() > 4900);
+        fixture.assert_verified_restart();
+        fixture.assert_power_loss_recovery();
+    }
+}
+
+#[test]
+fn damaged_part_without_a_repairer_or_at_a_start_leaves_the_disk_empty() {
+    for (kind, is_merged) in (0..3).flat_map(|kind| [(kind, false), (kind, true)]) {
+        let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
+        damage_part(&fixture, kind);
         if is_merged {
+            assert!(merge_all_parts(&mut fixture).is_err());
             let store = fixture.get_store();
-            let result = store.merger.lock().merge_parts(0).map(|()| true);
-            assert!(repairer.shared.finish_step(result).is_err());
             assert!(matches!(store.check_failure(), Err(StoreError::Corrupt(_))));
         }
         assert!(matches!(

@@ -1,6 +1,7 @@
 //! Log nodes with full disks, damaged files and objects, and few descriptors.
 
 mod archival;
+mod manifest;
 mod removal;
 mod unreadable_bytes;
 

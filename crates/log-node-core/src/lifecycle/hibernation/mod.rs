@@ -36,6 +36,19 @@ impl LogNode {
         Some(replica.build_progress())
     }
 
+    /// Writes the metadata of `timelines` again, which the disk has lost. It wakes no replica.
+    pub fn rewrite_metadata(&mut self, timelines: &[TimelineId]) {
+        for &timeline in timelines {
+            if let Some(record) = self.hibernating.get_record(timeline) {
+                let metadata = encode_metadata(&record.unpack().metadata);
+                let operations = &mut self.context.disk.open_batch.operations;
+                operations.push(WriteOperation::SetMetadata { timeline, metadata });
+            } else {
+                self.update_replica(timeline, Replica::save_positions);
+            }
+        }
+    }
+
     /// Lets the idle replicas of `slice` hibernate.
     pub(crate) fn maintain_hibernation(&mut self, slice: Slice) {
         self.start_group_comparisons();
