@@ -30,7 +30,7 @@ async fn running_node_rewrites_a_corrupt_manifest_from_memory() {
     // A start writes a checkpoint, and merges its parts only once there are two.
     let replica_count = TIMELINE_COUNT as f64 + 1.0;
     wait_until("the node has every replica", async || {
-        fetch_metric(&cluster, NODES[0], "timelines").await == replica_count
+        fetch_metric(&cluster, NODES[0], "replicas").await == replica_count
     })
     .await;
     cluster.stop_node(name).await.unwrap();
