@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use fixedbitset::FixedBitSet;
+use fixedbitset::{Block, FixedBitSet};
 use rustc_hash::FxHashMap;
 use walbroker_core::TimelineId;
 use walbroker_core::prefetch::{prefetch_address, prefetch_object};
@@ -93,9 +93,11 @@ impl ReplicaTable {
     }
 
     pub(super) fn iter_nonquiescent(&self) -> impl Iterator<Item = &Replica> {
-        self.nonquiescent
-            .ones()
-            .filter_map(|position| self.replicas[position].as_deref())
+        let indexes = list_indexes(&self.nonquiescent, 0..self.replicas.len());
+        (0..indexes.len()).filter_map(move |position| {
+            self.prefetch_ahead(&indexes, position);
+            self.replicas[indexes[position].0 as usize].as_deref()
+        })
     }
 
     pub(super) fn iter_quiescent(&self, slice: Slice) -> impl Iterator<Item = &Replica> {
@@ -230,9 +232,15 @@ impl ReplicaTable {
 }
 
 fn list_indexes(set: &FixedBitSet, positions: Range<usize>) -> Vec<ReplicaIndex> {
-    set.ones()
-        .skip_while(|&position| position < positions.start)
-        .take_while(|&position| position < positions.end)
-        .map(|position| ReplicaIndex(position as u32))
-        .collect()
+    let (block_bits, mut indexes) = (Block::BITS as usize, Vec::new());
+    for number in positions.start / block_bits..positions.end.div_ceil(block_bits) {
+        let mut block = set.as_slice()[number];
+        while block != 0 {
+            let position = number * block_bits + block.trailing_zeros() as usize;
+            indexes
+                .extend((positions.contains(&position)).then_some(ReplicaIndex(position as u32)));
+            block &= block - 1;
+        }
+    }
+    indexes
 }

@@ -14,12 +14,17 @@ use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
 const TICKS_PER_SWEEP: usize = 5;
 /// This sweep loads nearly every awake replica, and most have had no request since the last one.
 const MAX_TICKS_PER_HIBERNATION_SWEEP: usize = 20;
+/// Each batch of reports wakes the thread that sends it, so a node with at most this many awake
+/// replicas publishes once per sweep. With more, that would block its own loop and those of its peers.
+const MAX_REPORTS_PER_SWEEP: usize = 16_384;
 /// Writers reconnect within 1 s, and the reports that reveal a gap take another.
 const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Sweep {
     tick_count: usize,
+    /// The ticks whose slices of the replicas have published their reports.
+    reported_tick_count: usize,
     last_tick_time: Instant,
     statistics: NodeStatistics,
     /// The start time of a restarted node, until it has caught up.
@@ -203,6 +208,9 @@ impl LogNode {
         });
         self.maintain_hibernation(self.get_hibernation_slice());
         if slice.number + 1 < slice.count {
+            if self.replicas.get_count() > MAX_REPORTS_PER_SWEEP {
+                self.publish_reports();
+            }
             return;
         }
         debug_assert!(
@@ -232,7 +240,7 @@ impl LogNode {
         Slice::new(self.sweep.tick_count - 1, tick_count)
     }
 
-    /// Runs once per sweep, because each batch of reports wakes the thread that sends it.
+    /// Publishes the slices of the ticks since the last call.
     fn publish_reports(&mut self) {
         let sweep_duration = TICK_INTERVAL * TICKS_PER_SWEEP as u32;
         let sweep_count = self
@@ -240,15 +248,15 @@ impl LogNode {
             .settings
             .report_interval
             .div_duration_f32(sweep_duration);
-        let slice = Slice::new(
-            self.sweep.tick_count / TICKS_PER_SWEEP - 1,
-            sweep_count.round().max(1.0) as usize,
-        );
-        let indexes = self.replicas.take_unreported(slice);
-        self.replicas.update_each(&indexes, |replica| {
-            replica.publish_progress(&mut self.context)
-        });
-        if slice.number == 0 {
+        let slice_count = TICKS_PER_SWEEP * sweep_count.round().max(1.0) as usize;
+        let tick_count = self.sweep.tick_count;
+        for tick in std::mem::replace(&mut self.sweep.reported_tick_count, tick_count)..tick_count {
+            let indexes = self.replicas.take_unreported(Slice::new(tick, slice_count));
+            self.replicas.update_each(&indexes, |replica| {
+                replica.publish_progress(&mut self.context)
+            });
+        }
+        if tick_count % slice_count == TICKS_PER_SWEEP % slice_count {
             let load = self.get_statistics().load;
             self.context.actions.push_back(Action::PublishLoad(load));
         }
