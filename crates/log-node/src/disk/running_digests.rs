@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
+use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
@@ -23,6 +24,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// A timeline that has had no write for this long, or at most twice as long, is forgotten.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+const PREFETCH_COUNT: usize = 32;
+/// The processor's own prefetcher follows a longer append.
+const MAX_PREFETCH_BYTES: usize = 512;
 
 type FindSegmentSize = Box<dyn Fn(TimelineId) -> Option<SegmentSize> + Send>;
 
@@ -68,6 +73,22 @@ struct Table {
 }
 
 impl Table {
+    /// Overlaps the three cache misses of each append: its entry, its hasher and its bytes.
+    fn prefetch_appends(&self, operations: &[WriteOperation]) {
+        for operation in operations {
+            if let WriteOperation::Append { timeline, data, .. } = operation {
+                prefetch_object(&data[..data.len().min(MAX_PREFETCH_BYTES)]);
+                if let Some(state) = self.timelines.get(timeline) {
+                    state
+                        .hasher
+                        .as_deref()
+                        .into_iter()
+                        .for_each(prefetch_object);
+                }
+            }
+        }
+    }
+
     fn apply_operation(&mut self, operation: &WriteOperation) {
         match *operation {
             WriteOperation::Append {
@@ -184,9 +205,10 @@ impl RunningDigests {
             table.timelines.clear();
         }
         for batch in queue.batches {
-            batch
-                .iter()
-                .for_each(|operation| table.apply_operation(operation));
+            for operations in batch.chunks(PREFETCH_COUNT) {
+                table.prefetch_appends(operations);
+                (operations.iter()).for_each(|operation| table.apply_operation(operation));
+            }
         }
         table
     }
