@@ -1,7 +1,7 @@
 //! A connection that an event loop reads and writes itself, without a task or HTTP/2.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsRawFd, RawFd};
 
@@ -123,9 +123,16 @@ fn decrypt_bytes(
 ) -> io::Result<()> {
     loop {
         let state = connection.process_new_packets().map_err(io::Error::other)?;
-        let start = plaintext.len();
-        plaintext.resize(start + state.plaintext_bytes_to_read(), 0);
-        connection.reader().read_exact(&mut plaintext[start..])?;
+        let (end, mut reader) = (
+            plaintext.len() + state.plaintext_bytes_to_read(),
+            connection.reader(),
+        );
+        while plaintext.len() < end {
+            let chunk = reader.fill_buf()?;
+            plaintext.extend_from_slice(chunk);
+            let byte_count = chunk.len();
+            reader.consume(byte_count);
+        }
         if ciphertext.is_empty() {
             return Ok(());
         }
