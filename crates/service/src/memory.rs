@@ -7,6 +7,9 @@ use procfs::process::StatM;
 use tokio::time::sleep;
 
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+/// A busy process soon reuses its free memory, so it waits for this many intervals. A release blocks
+/// the allocations of each arena in turn, and each page then faults again.
+const MAX_BUSY_INTERVAL_COUNT: usize = 6;
 
 /// A process allocates at most a few tens of MiB in this time.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,8 +46,19 @@ pub fn limit_allocator_arenas(arena_count: i32) {
 pub async fn release_free_memory() {
     loop {
         trim_arenas().await;
-        sleep(RELEASE_INTERVAL).await;
+        for _ in 0..MAX_BUSY_INTERVAL_COUNT {
+            let start_time = get_processor_time();
+            sleep(RELEASE_INTERVAL).await;
+            if get_processor_time().saturating_sub(start_time) < RELEASE_INTERVAL / 4 {
+                break;
+            }
+        }
     }
+}
+
+fn get_processor_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.try_into().unwrap_or_default()
 }
 
 /// Like [`release_free_memory`], but only while the resident size exceeds `limit_bytes`. It suits a
