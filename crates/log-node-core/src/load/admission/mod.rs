@@ -7,6 +7,7 @@
 mod batch_limit;
 mod consumers;
 mod credit;
+mod request_mix;
 mod scheduler;
 mod tenant_limits;
 
@@ -21,10 +22,12 @@ use walbroker_core::{Instant, NodeId, TenantId};
 use self::batch_limit::{BatchLimit, MAX_BATCH_BYTES, MIN_BATCH_BYTES};
 use self::consumers::ConsumerRates;
 use self::credit::{Deferral, MAX_WINDOW_COST, SessionCredit, WAIT_DURATION};
+use self::request_mix::RequestMix;
 use self::scheduler::{BURST_COST, ReadScheduler};
 use self::tenant_limits::TenantBuckets;
 pub use self::tenant_limits::TenantLimits;
 use crate::disk_queue::DiskQueue;
+use crate::streaming::record_cache::ENTRY_OVERHEAD_BYTES;
 use crate::{SessionId, TICK_INTERVAL};
 
 /// Appends below this size are taken to wait for their commit, and larger ones to be bulk data.
@@ -66,6 +69,9 @@ pub(crate) struct AdmissionController {
     consumers: ConsumerRates,
     /// All requests share the processor, the disk and compaction.
     node_scheduler: ReadScheduler,
+    /// What this iteration may still add to the open batch.
+    budget_bytes: u64,
+    request_mix: RequestMix,
     compaction_tokens: TokenBucket,
     /// Only the bytes of slow consumers count here.
     consumer_scheduler: ReadScheduler,
@@ -113,7 +119,8 @@ impl AdmissionController {
 
     pub(crate) fn start_iteration(&mut self, now: Instant, disk: &DiskQueue) {
         (self.is_saturated, self.has_deferred_sessions) = (false, false);
-        let budget_cost = self.compute_budget(now, disk);
+        self.budget_bytes = self.compute_budget(now, disk);
+        let budget_cost = self.request_mix.to_cost(self.budget_bytes);
         self.node_scheduler.start_round(budget_cost);
         let rate = self.consumers.compute_limit();
         let budget_bytes = refill_bytes(&mut self.consumer_tokens, now, rate);
@@ -163,7 +170,7 @@ impl AdmissionController {
         self.has_deferred_sessions |= !may_read;
         self.is_saturated |= !may_read && !is_for_consumer;
         if let Some(credit) = client.credit.as_mut().filter(|_| !may_read) {
-            let total_cost = ITERATION_COST.min(self.batch_limit.get_limit());
+            let total_cost = self.request_mix.to_cost(self.batch_limit.get_limit());
             let share_cost = self
                 .node_scheduler
                 .queue
@@ -221,6 +228,12 @@ impl AdmissionController {
         let cost = compute_cost(counts.request_count, counts.byte_count);
         self.node_scheduler
             .charge_session(session, client.tenant, cost);
+        let batch_bytes = counts.get_batch_bytes();
+        self.request_mix.add_requests(cost, batch_bytes);
+        self.budget_bytes = self.budget_bytes.saturating_sub(batch_bytes);
+        if self.budget_bytes == 0 {
+            self.node_scheduler.end_budget();
+        }
         if self.compaction_debt > TOLERATED_DEBT {
             self.compaction_tokens.take_tokens(counts.byte_count as f64);
         }
@@ -293,13 +306,13 @@ impl AdmissionController {
         }
     }
 
+    /// Returns the bytes that the disk and compaction allow.
     fn compute_budget(&mut self, now: Instant, disk: &DiskQueue) -> u64 {
         let rate_share = (1.0 - self.compaction_debt) / (1.0 - TOLERATED_DEBT);
         let rate = self.batch_limit.bytes_per_second * rate_share.powi(2);
         self.batch_limit
             .compute_free_bytes(now, disk)
             .min(refill_bytes(&mut self.compaction_tokens, now, rate))
-            .min(ITERATION_COST)
     }
 }
 
@@ -321,6 +334,10 @@ pub(crate) struct RequestCounts {
 }
 
 impl RequestCounts {
+    fn get_batch_bytes(self) -> u64 {
+        self.byte_count as u64 + self.append_count as u64 * ENTRY_OVERHEAD_BYTES
+    }
+
     pub(crate) fn new(requests: &[Request]) -> Self {
         let mut counts = Self {
             request_count: requests.len(),

@@ -36,6 +36,11 @@ impl ReadScheduler {
         self.queue.advance_time(self.queue.get_first());
     }
 
+    /// Leaves the rest of the round to the sessions within their share.
+    pub(super) fn end_budget(&mut self) {
+        self.budget_cost = 0;
+    }
+
     pub(super) fn request_read(&mut self, session: SessionId, tenant: TenantId) -> bool {
         let lead = self.queue.get_lead(session);
         let may_read = lead < BURST_COST
