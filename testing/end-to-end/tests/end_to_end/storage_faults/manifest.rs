@@ -27,21 +27,17 @@ async fn running_node_rewrites_a_corrupt_manifest_from_memory() {
     let directory = cluster.get_node(name).data_directory.clone();
     let timeline = create_log(&client, ABSENT_CONSUMER, 1 << 20, 10_000).await;
     create_idle_timelines(&client).await;
-    // A start writes a checkpoint, and merges its parts only once there are two.
-    let replica_count = TIMELINE_COUNT as f64 + 1.0;
-    wait_until("the node has every replica", async || {
-        fetch_metric(&cluster, NODES[0], "replicas").await == replica_count
+    wait_until("the manifest has a part", async || {
+        !list_parts(&directory).is_empty()
     })
     .await;
-    cluster.stop_node(name).await.unwrap();
-    cluster.start_nodes().await.unwrap();
     let parts = list_parts(&directory);
-    assert!(!parts.is_empty());
     parts.iter().for_each(|path| corrupt_byte(path, 100));
 
     // The later parts outgrow the first, so that a merge reads it.
-    create_idle_timelines(&client).await;
-    create_idle_timelines(&client).await;
+    for _ in 0..3 {
+        create_idle_timelines(&client).await;
+    }
     wait_until("the corrupt parts are replaced", async || {
         parts.iter().all(|path| !path.exists())
     })
