@@ -83,8 +83,8 @@ impl FrameWriter {
         self.split_chunk();
     }
 
-    pub(super) fn release_buffer(&mut self) {
-        self.buffer = BytesMut::new();
+    pub(super) fn swap_buffer(&mut self, buffer: &mut BytesMut) {
+        std::mem::swap(&mut self.buffer, buffer);
     }
 
     pub(super) fn write_status(&mut self, status: &Status) {
@@ -271,6 +271,11 @@ pub trait FrameItem: Sized {
     /// Appends the frame of this message to `writer`.
     fn encode_frame(self, writer: &mut FrameWriter);
 
+    /// Returns the log bytes that a frame of a fixed layout would copy.
+    fn get_data(&self) -> &[u8] {
+        &[]
+    }
+
     /// Validates `frame` and returns its message. Log bytes share the receive buffer.
     fn decode_frame(frame: &mut FrameReader<'_>) -> Result<Self, Status>;
 }
@@ -331,6 +336,17 @@ impl FrameItem for Request {
 }
 
 impl FrameItem for Response {
+    #[inline]
+    fn get_data(&self) -> &[u8] {
+        match self {
+            Self::Reply {
+                body: ReplyBody::Data(chunk),
+                ..
+            } => &chunk.data,
+            _ => &[],
+        }
+    }
+
     #[inline]
     fn encode_frame(self, writer: &mut FrameWriter) {
         match self {

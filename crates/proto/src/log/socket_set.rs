@@ -8,12 +8,14 @@ use std::mem;
 use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant};
 
+use bytes::BytesMut;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 use tokio::io::unix::AsyncFd;
 use tonic::Status;
 use walbroker_core::flow::Reservation;
+use walbroker_core::prefetch::prefetch_object;
 
 use super::BatchItem;
 use super::frame::{
@@ -27,6 +29,9 @@ use crate::transport::body_progress::SLOW_FRAME_INTERVAL;
 
 /// The size of one read. Small items pin the buffer of their read for as long as they live.
 const READ_BYTES: usize = 128 << 10;
+/// Together they fit the second-level cache. The processor's own prefetcher follows a longer copy.
+const MAX_PREFETCH_COUNT: usize = 2048;
+const MAX_PREFETCH_BYTES: usize = 192;
 const MAX_EVENT_COUNT: usize = 1024;
 
 struct Session<Output> {
@@ -48,20 +53,20 @@ struct Session<Output> {
 }
 
 impl<Output: BatchItem + FrameItem> Session<Output> {
-    fn write_output(&mut self) {
+    /// Encodes into `buffer`, because an idle session keeps none.
+    fn write_output(&mut self, buffer: &mut BytesMut) {
         while !self.is_closing {
             match self.socket.write_chunks(&mut self.writer.chunks) {
                 Ok(is_complete) => {
                     self.is_write_blocked = !is_complete;
                     let encode = |items: Drain<'_, _>, size| {
-                        self.writer
-                            .write_items(items, size, get_encoding(&self.socket))
+                        self.writer.swap_buffer(buffer);
+                        (self.writer).write_items(items, size, get_encoding(&self.socket));
+                        self.writer.swap_buffer(buffer);
                     };
                     if !is_complete || self.queue.take_batch(encode).is_none() {
                         return;
                     }
-                    // An idle session keeps no buffer.
-                    self.writer.release_buffer();
                 }
                 // The next reads yield the peer's status frame, if any, and then the failure.
                 Err(_) => self.is_closing = true,
@@ -98,6 +103,8 @@ pub struct SocketSet<Input, Output> {
     scratch: Box<[u8]>,
     /// Encodes the small batches of all sessions, so its buffer stays in the processor's cache.
     small_writer: FrameWriter,
+    /// The same for larger batches. Its allocation is reused unless a blocked session refers to it.
+    large_buffer: BytesMut,
     input: PhantomData<fn() -> Input>,
 }
 
@@ -111,6 +118,7 @@ impl<Input, Output> Default for SocketSet<Input, Output> {
             ready_ids: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
             small_writer: FrameWriter::default(),
+            large_buffer: BytesMut::new(),
             input: PhantomData,
         }
     }
@@ -166,6 +174,10 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
             return Ok(());
         };
         let items = items.borrow_mut();
+        // The log bytes of a stream have arrived milliseconds ago, and have left the cache.
+        for data in items.iter().take(MAX_PREFETCH_COUNT).map(Output::get_data) {
+            prefetch_object(&data[..data.len().min(MAX_PREFETCH_BYTES)]);
+        }
         let mut sizes = items.iter().map(Output::get_size_bound);
         let is_small = (sizes.try_fold(UNCHARGED_BYTES, usize::checked_sub)).is_some();
         if session.is_write_blocked || session.is_closing {
@@ -185,7 +197,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
             (session.writer.chunks).extend(self.small_writer.chunks.drain(..));
         } else {
             session.queue.push_items(mem::take(items))?;
-            session.write_output();
+            session.write_output(&mut self.large_buffer);
         }
         if session.is_closing && !mem::replace(&mut session.is_ready, true) {
             self.ready_ids.push(id);
@@ -343,7 +355,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
                     continue;
                 };
                 if event.is_writable() && session.is_write_blocked {
-                    session.write_output();
+                    session.write_output(&mut self.large_buffer);
                 }
                 session.is_closing |= event.is_read_closed() || event.is_error();
                 if (event.is_readable() || session.is_closing)
