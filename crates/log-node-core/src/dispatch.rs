@@ -165,7 +165,7 @@ impl LogNode {
             .replicas
             .find_indexes(requests.iter().map(|request| request.timeline));
         for (position, Request { timeline, body }) in requests.into_iter().enumerate() {
-            self.replicas.prefetch_ahead(&indexes, position);
+            (self.replicas).prefetch_with_appends(&indexes, position, &self.context.cache);
             if self.handle_session_request(session, role, timeline, &body) {
                 continue;
             }

@@ -16,7 +16,7 @@ use super::disk_queue::{BatchNumber, Output};
 use super::log_versions::LogVersions;
 use super::replica_table::ReplicaIndex;
 use super::{Action, Event, ReadPart, ReadPlan, SessionId};
-use crate::streaming::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES};
+use crate::streaming::record_cache::{CacheCursor, ENTRY_OVERHEAD_BYTES, RecordCache};
 
 #[derive(Debug)]
 pub(super) struct Log {
@@ -257,6 +257,10 @@ impl Log {
             (self.retained_lsn, self.extents) = (self.start_lsn, Vec::new());
             self.save_metadata(context);
         }
+    }
+
+    pub(super) fn prefetch_cached(&self, cache: &RecordCache) {
+        cache.prefetch_last_entry(self.cache_cursor);
     }
 
     pub(super) fn is_cached(&self, context: &Context, lsn: Lsn) -> bool {

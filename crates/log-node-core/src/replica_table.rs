@@ -3,17 +3,21 @@
 //! Every change passes through [`ReplicaTable::update_at`], which keeps the sets and the total
 //! exact. So the periodic work never visits an idle replica.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use fixedbitset::{Block, FixedBitSet};
-use rustc_hash::FxHashMap;
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
 use walbroker_core::TimelineId;
 use walbroker_core::prefetch::{prefetch_address, prefetch_object};
 
 use super::replica::Replica;
+use crate::streaming::record_cache::RecordCache;
 
-/// How many replicas are loading while one is handled.
-const PREFETCH_DISTANCE: usize = 6;
+/// How many replicas start to load together. A prefetch that misses the TLB blocks the instructions
+/// that follow it, so only those in one short loop overlap their page walks.
+const PREFETCH_COUNT: usize = 16;
 
 /// The position of a replica in its table. A new replica may reuse the index of a deleted one, so
 /// queued indexes serve only for work that is harmless on any replica.
@@ -44,7 +48,7 @@ impl Slice {
 
 #[derive(Debug, Default)]
 pub(super) struct ReplicaTable {
-    indexes: FxHashMap<TimelineId, ReplicaIndex>,
+    indexes: HashTable<(TimelineId, ReplicaIndex)>,
     /// It gives a replica's address without reading its memory, and a deletion frees that memory.
     replicas: Vec<Option<Box<Replica>>>,
     vacant_positions: Vec<usize>,
@@ -68,18 +72,20 @@ impl ReplicaTable {
     /// Looks up a whole batch at once, so that the cache misses of the lookups overlap.
     pub(super) fn find_indexes(
         &self,
-        timelines: impl Iterator<Item = TimelineId>,
+        timelines: impl Iterator<Item = TimelineId> + Clone,
     ) -> Vec<ReplicaIndex> {
+        let find_candidate = |timeline| self.indexes.iter_hash(hash_id(timeline)).next();
+        (timelines.clone().filter_map(find_candidate)).for_each(prefetch_object);
         timelines
             .map(|timeline| self.find_index(timeline))
             .collect()
     }
 
     pub(super) fn find_index(&self, timeline: TimelineId) -> ReplicaIndex {
-        self.indexes
-            .get(&timeline)
-            .copied()
-            .unwrap_or(ReplicaIndex::NONE)
+        (self
+            .indexes
+            .find(hash_id(timeline), |entry| entry.0 == timeline))
+        .map_or(ReplicaIndex::NONE, |entry| entry.1)
     }
 
     pub(super) fn get_replica(&self, timeline: TimelineId) -> Option<&Replica> {
@@ -121,17 +127,27 @@ impl ReplicaTable {
         let index = ReplicaIndex(position as u32);
         let replica = create(index);
         self.retained_bytes += replica.get_retained_bytes();
-        self.indexes.insert(replica.spec.id, index);
+        let timeline = replica.spec.id;
+        (self.indexes.entry(
+            hash_id(timeline),
+            |entry| entry.0 == timeline,
+            |entry| hash_id(entry.0),
+        ))
+        .insert((timeline, index));
         self.replicas[position] = Some(Box::new(replica));
         self.nonquiescent.grow_and_insert(position);
         self.unreported.grow_and_insert(position);
     }
 
     pub(super) fn remove_replica(&mut self, timeline: TimelineId) -> Option<Replica> {
-        let position = self.indexes.remove(&timeline)?.0 as usize;
+        let entry = self
+            .indexes
+            .find_entry(hash_id(timeline), |entry| entry.0 == timeline);
+        let ((_, index), _) = entry.ok()?.remove();
+        let position = index.0 as usize;
         let replica = self.replicas[position].take()?;
         if self.indexes.capacity() > 8 * self.indexes.len() {
-            self.indexes.shrink_to_fit();
+            self.indexes.shrink_to_fit(|entry| hash_id(entry.0));
         }
         self.vacant_positions.push(position);
         self.retained_bytes -= replica.get_retained_bytes();
@@ -200,17 +216,45 @@ impl ReplicaTable {
     /// the processor's caches, and a batch touches most only once.
     #[inline]
     pub(super) fn prefetch_ahead(&self, indexes: &[ReplicaIndex], position: usize) {
-        let later_index = indexes.get(position + 3 * PREFETCH_DISTANCE);
-        if let Some(pointer) = later_index.and_then(|index| self.replicas.get(index.0 as usize)) {
-            prefetch_address(pointer);
-        }
-        let last = position + PREFETCH_DISTANCE;
-        let first = if position == 0 { 0 } else { last };
-        for index in indexes.iter().take(last + 1).skip(first) {
-            if let Some(Some(replica)) = self.replicas.get(index.0 as usize) {
-                prefetch_object::<Replica>(replica);
+        if position.is_multiple_of(PREFETCH_COUNT) {
+            let mut groups = indexes[position..].chunks(PREFETCH_COUNT);
+            if let Some(group) = groups.next().filter(|_| position == 0) {
+                self.prefetch_group(group);
             }
+            self.prefetch_group(groups.next().unwrap_or_default());
+            (groups.next().unwrap_or_default().iter())
+                .filter_map(|index| self.replicas.get(index.0 as usize))
+                .for_each(|pointer| prefetch_address(pointer));
         }
+    }
+
+    /// Like [`Self::prefetch_ahead`] for requests, whose commits send the replica's last cached append.
+    #[inline]
+    pub(super) fn prefetch_with_appends(
+        &self,
+        indexes: &[ReplicaIndex],
+        position: usize,
+        cache: &RecordCache,
+    ) {
+        self.prefetch_ahead(indexes, position);
+        if position.is_multiple_of(PREFETCH_COUNT) {
+            let group = indexes[position..].chunks(PREFETCH_COUNT).next();
+            (self.iter_group(group.unwrap_or_default()))
+                .filter(|replica| replica.acceptor.has_uncommitted_tail())
+                .for_each(|replica| replica.log.prefetch_cached(cache));
+        }
+    }
+
+    fn iter_group(&self, indexes: &[ReplicaIndex]) -> impl Iterator<Item = &Replica> {
+        (indexes.iter()).filter_map(|index| self.replicas.get(index.0 as usize)?.as_deref())
+    }
+
+    fn prefetch_group(&self, indexes: &[ReplicaIndex]) {
+        for replica in self.iter_group(indexes).map(std::ptr::from_ref) {
+            prefetch_address(replica);
+            prefetch_address(replica.wrapping_add(1).wrapping_byte_sub(1));
+        }
+        self.iter_group(indexes).for_each(prefetch_object);
     }
 
     pub(super) fn list_nonquiescent(&self, slice: Slice) -> Vec<ReplicaIndex> {
@@ -229,6 +273,10 @@ impl ReplicaTable {
         let length = self.replicas.len();
         length * number / count..length * (number + 1) / count
     }
+}
+
+fn hash_id(timeline: TimelineId) -> u64 {
+    FxBuildHasher.hash_one(timeline)
 }
 
 fn list_indexes(set: &FixedBitSet, positions: Range<usize>) -> Vec<ReplicaIndex> {

@@ -172,9 +172,8 @@ impl LogNode {
     fn save_due_commits(&mut self) {
         let (now, saves) = (self.context.now, &mut self.context.commit_saves);
         let due_saves = std::iter::from_fn(|| saves.pop_front_if(|(deadline, _)| *deadline <= now));
-        let indexes = self
-            .replicas
-            .find_indexes(due_saves.map(|(_, timeline)| timeline));
+        let timelines = Vec::from_iter(due_saves.map(|(_, timeline)| timeline));
+        let indexes = self.replicas.find_indexes(timelines.iter().copied());
         self.replicas.update_each(&indexes, |replica| {
             replica.run_scheduled_save(&mut self.context)
         });

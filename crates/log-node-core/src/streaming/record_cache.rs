@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::{Instant, Lsn};
 
 /// The memory that a cached append uses besides its data: queue entries and wire framing.
@@ -100,6 +101,12 @@ impl RecordCache {
         if self.entries.is_empty() {
             self.entries.shrink_to_fit();
         }
+    }
+
+    pub(crate) fn prefetch_last_entry(&self, cursor: CacheCursor) {
+        self.get_entry(cursor.last)
+            .into_iter()
+            .for_each(prefetch_object);
     }
 
     pub(crate) fn contains_lsn(&self, cursor: CacheCursor, lsn: Lsn) -> bool {
