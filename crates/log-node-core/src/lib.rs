@@ -409,9 +409,14 @@ impl LogNode {
             self.update_replica(timeline, Replica::admit_comparison);
         }
         // Catch-up yields the disk to commits.
-        if self.context.disk.get_unsynced_bytes() <= self.context.settings.transfer_bytes / 4 {
+        let max_bytes = self
+            .context
+            .admission
+            .compute_catch_up_bytes(self.context.now);
+        let max_unsynced_bytes = max_bytes.min(self.context.settings.transfer_bytes / 4);
+        if self.context.disk.get_unsynced_bytes() <= max_unsynced_bytes {
             self.apply_waiting_answers();
-            while let Some(timeline) = self.context.fetches.pop_urgent() {
+            while let Some(timeline) = self.context.fetches.pop_urgent(max_bytes) {
                 self.update_replica(timeline, |replica, context| {
                     replica.admit_fetch(context, Priority::Urgent)
                 });

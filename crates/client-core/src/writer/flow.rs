@@ -17,6 +17,13 @@ use super::queue::{ScanPosition, SendQueue};
 const MAX_AWAITED_EXCESS_COST: u64 = 64 << 20;
 /// A timeline that leads its share by less than this needs only a quorum's credit.
 const QUIET_LEAD_COST: u64 = 16 << 10;
+/// A session this far beyond its credit will not have any soon. Waiting keeps one that is only slightly
+/// slower below this.
+const MIN_SHEDDING_EXCESS_COST: u64 = 8 << 20;
+/// A node that is still slow afterwards delays the timelines that need it once more.
+const SHEDDING_DURATION: Duration = Duration::from_secs(60);
+/// The longest that a commit waits for an omitted replica is twice this.
+const SHEDDING_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What selects the credits that apply to a timeline.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +41,8 @@ struct LinkCredit {
     /// What the timelines of slow consumers may still send.
     consumer_bytes: u64,
     wait_deadline: Instant,
+    /// Until then, only the timelines that need the node send to it.
+    shedding_end_time: Instant,
 }
 
 impl LinkCredit {
@@ -59,6 +68,10 @@ impl LinkCredit {
             && (self.consumer_bytes > 0 || !self.get_slow_consumers().contains(&consumer))
     }
 
+    fn is_overrun(&self) -> bool {
+        self.find_excess_cost() >= Some(MIN_SHEDDING_EXCESS_COST)
+    }
+
     fn is_awaited(&self, now: Instant) -> bool {
         now < self.wait_deadline
             && self
@@ -78,6 +91,8 @@ pub(super) struct FlowControl {
     exhausted_count: usize,
     /// When the first node stops being awaited.
     wait_deadline: Option<Instant>,
+    /// Present from the start of a node's shedding until the review after its end.
+    shedding_review_time: Option<Instant>,
 }
 
 impl FlowControl {
@@ -123,7 +138,45 @@ impl FlowControl {
     }
 
     pub(super) fn get_next_deadline(&self) -> Option<Instant> {
-        self.wait_deadline.filter(|_| !self.queue.is_empty())
+        let wait_deadline = self.wait_deadline.filter(|_| !self.queue.is_empty());
+        (wait_deadline.into_iter().chain(self.shedding_review_time)).min()
+    }
+
+    /// Starts to shed the load of the overrun sessions of `membership`, if it has no quorum without them.
+    /// Where over a third of the sessions are overrun, the fleet is overloaded and no node is slow.
+    pub(super) fn detect_starvation(&mut self, now: Instant, membership: &Membership) {
+        let is_usable = |node| self.links.get(&node).is_some_and(|link| !link.is_overrun());
+        let is_new = |link: &LinkCredit| link.is_overrun() && now >= link.shedding_end_time;
+        let mut members = membership.iter_nodes();
+        if membership.has_quorum(is_usable)
+            || !members.any(|node| self.links.get(&node).is_some_and(is_new))
+        {
+            return;
+        }
+        let is_slow = |link: &&LinkCredit| link.is_overrun() || now < link.shedding_end_time;
+        if 3 * self.links.values().filter(is_slow).count() > self.links.len() {
+            return;
+        }
+        for node in membership.iter_nodes() {
+            if let Some(link) = self.links.get_mut(&node).filter(|link| is_new(link)) {
+                link.shedding_end_time = now + SHEDDING_DURATION;
+            }
+        }
+        self.shedding_review_time.get_or_insert(now);
+    }
+
+    pub(super) fn is_shedding(&self, now: Instant, node: NodeId) -> bool {
+        (self.links.get(&node)).is_some_and(|link| now < link.shedding_end_time)
+    }
+
+    /// Returns whether all timelines must review their shedding now.
+    pub(super) fn start_shedding_review(&mut self, now: Instant) -> bool {
+        let is_due = self.shedding_review_time.is_some_and(|time| time <= now);
+        if is_due {
+            let is_active = self.links.values().any(|it| now < it.shedding_end_time);
+            self.shedding_review_time = is_active.then(|| now + SHEDDING_REVIEW_INTERVAL);
+        }
+        is_due
     }
 
     pub(super) fn handle_tick(&mut self, now: Instant) {

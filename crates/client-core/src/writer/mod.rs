@@ -331,6 +331,11 @@ impl Writer {
     pub fn handle_tick(&mut self, now: Instant) {
         self.context.now = now;
         self.context.flow.handle_tick(now);
+        if self.context.flow.start_shedding_review(now) {
+            for timeline in self.timelines.iter_mut() {
+                timeline.review_shedding(&mut self.context);
+            }
+        }
         let delayed = &mut self.context.delayed_announcements;
         while let Some((_, index, commit_lsn)) = delayed.pop_front_if(|entry| entry.0 <= now) {
             // If an append has carried this commit, a later one has a delay of its own.

@@ -159,6 +159,11 @@ impl CatchUp {
         }
     }
 
+    /// Takes the fetch from its queue until the next sweep.
+    pub(super) fn postpone_fetch(&mut self, now: Instant) {
+        self.step = Step::Waiting { until: now };
+    }
+
     pub(super) fn defer_fetch(&mut self, context: &mut Context, donor: NodeId) {
         self.step = Step::Queued(Priority::Deferred);
         context.fetches.push_deferred(donor, self.timeline);

@@ -7,13 +7,12 @@ use walbroker_core::rules::Reconciliation;
 use walbroker_core::{Lsn, NodeId, Term};
 
 use super::catch_up::{CatchUp, Priority};
+use super::fetches::FETCH_SLACK_BYTES;
 use super::state_transfer::skip_absent_member;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::{Event, SessionId};
 
-/// Requested beyond the known lag, because the donor has advanced since.
-const FETCH_SLACK_BYTES: u64 = 16 << 10;
 /// A timeline with a larger lag is busy, and its gap would fill memory while its fetch waited.
 const MAX_DEFERRED_LAG_BYTES: u64 = 64 << 10;
 
@@ -63,8 +62,10 @@ impl Replica {
             self.is_deferrable(context),
             self.build_fetch(context, donor),
         );
+        let must_yield = context.admission.is_overloaded(context.now) && self.is_unneeded(context);
         if let Some(catch_up) = &mut self.catch_up {
             match (priority, is_deferrable) {
+                _ if must_yield => catch_up.postpone_fetch(context.now),
                 (Priority::Urgent, true) => catch_up.defer_fetch(context, donor),
                 (Priority::Deferred, false) => catch_up.queue_fetch(context),
                 _ => catch_up.start_fetch(context, donor, fetch),
@@ -75,8 +76,17 @@ impl Replica {
     /// Nothing waits for a lagging replica while both peers serve. A rack that returns has 100,000
     /// of these, whose fetches would take the processors from commits.
     fn is_deferrable(&self, context: &Context) -> bool {
-        self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES
-            && self.is_verified()
+        self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES && self.is_third_copy(context)
+    }
+
+    /// Returns whether no writer sends to the lagging replica, so that it can wait out an overload.
+    fn is_unneeded(&self, context: &Context) -> bool {
+        self.get_announced_lsn() <= self.acceptor.end_lsn && self.is_third_copy(context)
+    }
+
+    /// Returns whether the replica lacks committed bytes, and both peers serve.
+    fn is_third_copy(&self, context: &Context) -> bool {
+        self.is_verified()
             && !self.uploader.has_backlog()
             && self.acceptor.end_lsn < self.get_announced_commit_lsn()
             && self.iter_donors(context).count() >= 2

@@ -21,10 +21,15 @@ pub(crate) fn get_disk_usage() -> DiskUsage {
 }
 
 pub(crate) fn build_catalog(requests: &[TimelineRequest]) -> Catalog {
+    build_catalog_with(&LOG_NODES, requests)
+}
+
+/// Each node has a rack of its own.
+pub(crate) fn build_catalog_with(log_nodes: &[NodeId], requests: &[TimelineRequest]) -> Catalog {
     let mut catalog = Catalog::new(1.into());
-    let log_nodes = LOG_NODES.map(|id| (id, NodeRole::LogNode));
+    let log_nodes = log_nodes.iter().map(|&id| (id, NodeRole::LogNode));
     let page_servers = PAGE_SERVERS.map(|id| (id, NodeRole::PageServer));
-    let changes = log_nodes.into_iter().chain(page_servers).map(|(id, role)| {
+    let changes = log_nodes.chain(page_servers).map(|(id, role)| {
         Change::RegisterNode(NodeRegistration {
             id,
             role,

@@ -1,11 +1,11 @@
-//! Three log nodes and their writers, joined by queues without delay.
+//! Log nodes and their writers, joined by queues without delay.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use walbroker_catalog::{ConsumerSpec, TimelineRequest};
+use walbroker_catalog::{Catalog, ConsumerSpec, TimelineRequest};
 use walbroker_client_core::writer::{Writer, WriterEvent};
 use walbroker_core::links::{LinkCommand, LinkEvent};
 use walbroker_core::protocol::*;
@@ -31,6 +31,7 @@ pub(crate) struct Timeline {
 }
 
 pub(crate) struct Node {
+    id: NodeId,
     pub(crate) state: LogNode,
     pub(crate) disk_bytes_per_step: u64,
     pub(crate) sync_delay: Duration,
@@ -41,11 +42,12 @@ pub(crate) struct Node {
     sync_time: Option<Instant>,
     /// The unread requests of each log node and then of each writer. The index is the session.
     sockets: Vec<VecDeque<Request>>,
+    peer_count: usize,
 }
 
 impl Node {
     pub(crate) fn has_unread_request(&self, writer: usize) -> bool {
-        !self.sockets[LOG_NODES.len() + writer].is_empty()
+        !self.sockets[self.peer_count + writer].is_empty()
     }
 
     pub(crate) fn count_unread_bytes(&self) -> u64 {
@@ -61,7 +63,8 @@ fn get_append_bytes(request: &Request) -> u64 {
 }
 
 pub(crate) struct Fleet {
-    pub(crate) nodes: [Node; 3],
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) catalog: Catalog,
     pub(crate) writers: Vec<Writer>,
     pub(crate) timelines: Vec<Timeline>,
     pub(crate) record_bytes: usize,
@@ -72,6 +75,10 @@ pub(crate) struct Fleet {
 
 impl Fleet {
     pub(crate) fn start(timelines: Vec<Timeline>) -> Self {
+        Self::start_on(&LOG_NODES, timelines)
+    }
+
+    pub(crate) fn start_on(log_nodes: &[NodeId], timelines: Vec<Timeline>) -> Self {
         let requests = timelines
             .iter()
             .zip(0..)
@@ -80,7 +87,7 @@ impl Fleet {
                 consumer: Some(ConsumerSpec::External(NodeId(100 + timeline.consumer))),
                 ..TimelineRequest::new(TimelineId::from(id))
             });
-        let catalog = build_catalog(&Vec::from_iter(requests));
+        let catalog = build_catalog_with(log_nodes, &Vec::from_iter(requests));
         let writer_count = timelines
             .iter()
             .map(|timeline| timeline.writer + 1)
@@ -91,7 +98,7 @@ impl Fleet {
             let writer = &mut writers[timelines[spec.id.low as usize].writer];
             writer.open_timeline(Instant::ZERO, &spec, WriterId(1), Candidacy::Open);
         }
-        let nodes = LOG_NODES.map(|id| {
+        let nodes = log_nodes.iter().map(|&id| {
             let mut state = start_node(id, &catalog);
             let hello = build_hello(
                 id,
@@ -104,6 +111,7 @@ impl Fleet {
                 .open_session(Instant::ZERO, CONSUMER_SESSION, &hello)
                 .unwrap();
             Node {
+                id,
                 state,
                 disk_bytes_per_step: DISK_BYTES,
                 sync_delay: Duration::ZERO,
@@ -111,11 +119,13 @@ impl Fleet {
                 sends_credit: true,
                 received_bytes: 0,
                 sync_time: None,
-                sockets: vec![VecDeque::new(); LOG_NODES.len() + writer_count],
+                sockets: vec![VecDeque::new(); log_nodes.len() + writer_count],
+                peer_count: log_nodes.len(),
             }
         });
         let mut fleet = Self {
-            nodes,
+            nodes: nodes.collect(),
+            catalog,
             writers,
             timelines,
             record_bytes: 16 << 10,
@@ -157,10 +167,10 @@ impl Fleet {
             for index in heavy_indexes.clone().cycle().take(8 * heavy_indexes.len()) {
                 self.append_record(index, self.record_bytes);
             }
-            for session in 0..LOG_NODES.len() + self.writers.len() {
+            for session in 0..self.nodes.len() + self.writers.len() {
                 self.send_requests(session);
             }
-            for index in 0..LOG_NODES.len() {
+            for index in 0..self.nodes.len() {
                 self.run_node(index);
             }
             for writer in &mut self.writers {
@@ -180,6 +190,7 @@ impl Fleet {
     }
 
     fn send_requests(&mut self, session: usize) {
+        let node_count = self.nodes.len();
         loop {
             let (role, links) = match self.nodes.get_mut(session) {
                 Some(node) => (
@@ -187,14 +198,18 @@ impl Fleet {
                     node.state.links_mut(),
                 ),
                 None => {
-                    let links = self.writers[session - LOG_NODES.len()].links_mut();
+                    let links = self.writers[session - node_count].links_mut();
                     (SessionRole::Client { tenant: None }, links)
                 }
             };
             let Some((target, command)) = links.poll_command() else {
                 return;
             };
-            let node = &mut self.nodes[target.0 as usize - 1];
+            let node = self
+                .nodes
+                .iter_mut()
+                .find(|node| node.id == target)
+                .unwrap();
             match command {
                 LinkCommand::Connect => {
                     let (id, hello) = (SessionId(session as u64), build_hello(target, role));
@@ -217,7 +232,7 @@ impl Fleet {
         match self.nodes.get_mut(session) {
             Some(node) => node.state.handle_link_event(self.now, source, event),
             None => {
-                self.writers[session - LOG_NODES.len()].handle_link_event(self.now, source, event)
+                self.writers[session - self.nodes.len()].handle_link_event(self.now, source, event)
             }
         }
     }
@@ -251,7 +266,7 @@ impl Fleet {
         let mut has_read = true;
         while std::mem::take(&mut has_read) {
             for (socket, session) in node.sockets.iter_mut().zip((0..).map(SessionId)) {
-                let is_peer = session.0 < LOG_NODES.len() as u64;
+                let is_peer = session.0 < node.peer_count as u64;
                 if let Some(request) =
                     socket.pop_front_if(|_| is_peer || state.request_read(session))
                 {
@@ -286,7 +301,7 @@ impl Fleet {
             }
             self.deliver_event(
                 session.0 as usize,
-                LOG_NODES[index],
+                self.nodes[index].id,
                 LinkEvent::Responses(responses),
             );
         }

@@ -7,3 +7,4 @@ mod fleet;
 mod overload;
 mod pauses;
 mod slow_disk;
+mod slow_nodes;

@@ -45,6 +45,7 @@ impl TimelineWriter {
             flow.queue.enqueue_timeline(self.id, route);
             flow.is_dirty |= flow.may_send(context.now, self.id, &route);
         }
+        (context.flow).detect_starvation(context.now, &self.membership);
         let held = self.held.get_or_insert_default();
         let lsn = self.end_lsn + held.byte_count;
         held.byte_count += chunk.len() as u64;

@@ -7,6 +7,7 @@ mod merging;
 mod refusals;
 mod reservations;
 mod rivals;
+mod shedding;
 mod successor_check;
 mod unanimity;
 
@@ -30,6 +31,7 @@ use self::held::HeldChunks;
 use self::merging::merge_chunks;
 use self::reservations::{LimitedReplica, count_chunks_below};
 use self::rivals::Contention;
+use self::shedding::Shedding;
 use self::successor_check::SuccessorCheck;
 use self::unanimity::Unanimity;
 use super::table::TimelineIndex;
@@ -60,6 +62,7 @@ struct Replica {
     has_voted: bool,
     /// A request was refused, so nothing more is sent until the replica is synchronized again.
     is_suspended: bool,
+    shedding: Shedding,
     flush_lsn: Option<Lsn>,
     refusal: Option<Box<Refusal>>,
     /// Present while the replica gets only the bytes that it has reserved.
@@ -103,6 +106,8 @@ pub(super) struct TimelineWriter {
     pub(super) announced_lsn: Lsn,
     /// The highest trim point that a member has announced.
     trimmed_lsn: Option<Lsn>,
+    /// `end_lsn` at the last [`Self::review_shedding`].
+    reviewed_lsn: Lsn,
     consumer: ConsumerSpec,
     timer_deadline: Option<Instant>,
     retry_count: u8,
@@ -140,6 +145,7 @@ impl TimelineWriter {
             commit_lsn: Lsn(0),
             announced_lsn: Lsn(0),
             trimmed_lsn: None,
+            reviewed_lsn: Lsn(0),
             consumer: spec.consumer,
             timer_deadline: None,
             retry_count: 0,

@@ -40,6 +40,15 @@ const MAX_EXCESS_FACTOR: u64 = 2;
 const TOLERATED_DEBT: f64 = 0.5;
 /// Neither compaction nor a slow consumer stops commits.
 const MIN_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// Catch-up asks at once for what the disk writes in this time, which also covers a round trip. The commits
+/// in the same write wait for it.
+const CATCH_UP_DURATION: Duration = Duration::from_millis(100);
+/// The same within [`OVERLOAD_MEMORY`] of an overload, which larger requests would bring back.
+const SHORT_CATCH_UP_DURATION: Duration = Duration::from_millis(25);
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
+const MIN_CATCH_UP_BYTES: u64 = 2 << 20;
+/// Writers that wait for credit fill the sockets again within this time.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_millis(200);
 /// A writer announces all of its elections to a node that returns, in batches of at least this many. The
 /// backlog of that burst is no overload, and the other replicas commit without this one.
 const MIN_BURST_ELECTION_COUNT: usize = 64;
@@ -84,6 +93,8 @@ pub(crate) struct AdmissionController {
     totals: AppendTotals,
     /// Whether this iteration has left a session unread for `node_scheduler`.
     is_saturated: bool,
+    /// When `is_saturated` was last set.
+    overload_time: Option<Instant>,
     has_deferred_sessions: bool,
     /// Until then, no writer is asked to wait for this node.
     return_end_time: Instant,
@@ -168,7 +179,9 @@ impl AdmissionController {
             && self.node_scheduler.spent_cost < MAX_EXCESS_FACTOR * ITERATION_COST
             && disk.get_unsynced_bytes() < MAX_EXCESS_FACTOR * MAX_BATCH_BYTES;
         self.has_deferred_sessions |= !may_read;
-        self.is_saturated |= !may_read && !is_for_consumer;
+        if !may_read && !is_for_consumer {
+            (self.is_saturated, self.overload_time) = (true, Some(now));
+        }
         if let Some(credit) = client.credit.as_mut().filter(|_| !may_read) {
             let total_cost = self.request_mix.to_cost(self.batch_limit.get_limit());
             let share_cost = self
@@ -184,6 +197,22 @@ impl AdmissionController {
             self.changed_sessions.push(session);
         }
         may_read
+    }
+
+    /// Returns whether the node has recently left a client unread for lack of capacity.
+    pub(crate) fn is_overloaded(&self, now: Instant) -> bool {
+        self.overload_time
+            .is_some_and(|time| now - time < OVERLOAD_TIMEOUT)
+    }
+
+    /// Returns how many bytes catch-up may have in flight, and again how many unsynced.
+    pub(crate) fn compute_catch_up_bytes(&self, now: Instant) -> u64 {
+        let duration = match self.overload_time {
+            Some(time) if now - time < OVERLOAD_MEMORY => SHORT_CATCH_UP_DURATION,
+            _ => CATCH_UP_DURATION,
+        };
+        let byte_count = self.batch_limit.bytes_per_second * duration.as_secs_f64();
+        MIN_CATCH_UP_BYTES.max(byte_count as u64)
     }
 
     /// Returns whether another iteration could read a session that this one has left unread.

@@ -11,6 +11,8 @@ use walbroker_core::{NodeId, TimelineId};
 
 use crate::archive::transfers::TransferQueue;
 
+/// Requested beyond the known lag, because the donor has advanced since.
+pub(super) const FETCH_SLACK_BYTES: u64 = 16 << 10;
 const MAX_URGENT_COUNT: usize = 1024;
 /// With a round trip of 20 ms between busy nodes, 6,667 replicas catch up in about 1.5 s. A larger
 /// window takes the processors from commits, and a smaller one leaves a second failure unprotected.
@@ -29,6 +31,8 @@ pub(crate) struct FetchQueue {
     requested: VecDeque<TimelineId>,
     /// The bytes of the urgent fetches that each donor has not answered.
     pending_bytes: FxHashMap<NodeId, u64>,
+    /// The part of all `pending_bytes` that the replicas are known to lack.
+    lag_bytes: u64,
     waiting_deferred: BTreeSet<(NodeId, TimelineId)>,
     active_deferred: FxHashSet<TimelineId>,
     last_deferred: (NodeId, TimelineId),
@@ -43,6 +47,7 @@ impl FetchQueue {
             urgent: TransferQueue::new(MAX_URGENT_COUNT, max_urgent_bytes),
             requested: VecDeque::new(),
             pending_bytes: FxHashMap::default(),
+            lag_bytes: 0,
             waiting_deferred: BTreeSet::new(),
             active_deferred: FxHashSet::default(),
             last_deferred: (node, TimelineId::from(0)),
@@ -73,8 +78,9 @@ impl FetchQueue {
         self.urgent.waiting.len() < MAX_URGENT_COUNT / 4
     }
 
-    pub(crate) fn pop_urgent(&mut self) -> Option<TimelineId> {
-        if self.is_budget_spent() {
+    /// Starts none while the fetches in flight will bring `max_lag_bytes`.
+    pub(crate) fn pop_urgent(&mut self, max_lag_bytes: u64) -> Option<TimelineId> {
+        if self.is_budget_spent() || self.lag_bytes >= max_lag_bytes {
             return None;
         }
         let requested = self.requested.pop_front_if(|_| self.urgent.has_capacity());
@@ -87,6 +93,7 @@ impl FetchQueue {
         self.urgent
             .start_transfer(timeline, byte_count, (donor, byte_count));
         *self.pending_bytes.entry(donor).or_default() += byte_count;
+        self.lag_bytes += byte_count.saturating_sub(FETCH_SLACK_BYTES);
     }
 
     pub(super) fn get_pending_bytes(&self, donor: NodeId) -> u64 {
@@ -119,6 +126,7 @@ impl FetchQueue {
         self.active_deferred.remove(&timeline);
         if let Some((donor, byte_count)) = self.urgent.finish_transfer(&timeline) {
             *self.pending_bytes.entry(donor).or_default() -= byte_count;
+            self.lag_bytes -= byte_count.saturating_sub(FETCH_SLACK_BYTES);
         }
     }
 }

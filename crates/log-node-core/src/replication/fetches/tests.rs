@@ -229,7 +229,7 @@ fn fetch_that_a_client_waits_for_goes_first() {
     for (number, is_requested) in [(1, false), (2, true), (3, false), (4, true)] {
         queue.push_urgent(number.into(), is_requested);
     }
-    let order = Vec::from_iter(std::iter::from_fn(|| queue.pop_urgent()));
+    let order = Vec::from_iter(std::iter::from_fn(|| queue.pop_urgent(u64::MAX)));
     assert_eq!(order, [2, 4, 1, 3].map(TimelineId::from));
 }
 
@@ -242,7 +242,7 @@ fn each_iteration_starts_a_bounded_number_of_fetches() {
     for expected_count in [MAX_ITERATION_COUNT, MAX_ITERATION_COUNT, 1] {
         queue.renew_budget();
         assert_eq!(
-            std::iter::from_fn(|| queue.pop_urgent()).count(),
+            std::iter::from_fn(|| queue.pop_urgent(u64::MAX)).count(),
             expected_count
         );
         assert_eq!(queue.is_budget_spent(), expected_count > 1);
