@@ -90,6 +90,9 @@ define_causes! {
     ShardsUnclaimed, "shards_unclaimed", Critical,
     "the page server cannot claim shards that it owns",
     "Check its access to the object store.";
+    CheckpointDamaged, "checkpoint_damaged", Critical,
+    "an object of a shard's page checkpoint is lost or corrupt, so that shard's reads can fail and its log is not trimmed",
+    "Restore the object from a backup. If it is lost, deleting the shard's timelines with expired log lets the others replay theirs.";
     NoSource, "no_source", Critical,
     "the page server reaches no log node",
     "Check the log nodes, and the network between them and the page server.";

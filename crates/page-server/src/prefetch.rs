@@ -52,6 +52,9 @@ pub(crate) async fn maintain_cache(
                     let _ = commands.send(Command::ReportPrefetch(view.get_shard())).await;
                     prefetched = view;
                 }
+                Err(StoreError::NotFound { key }) => {
+                    let _ = commands.send(Command::ReportMissingObject(view.get_shard(), key)).await;
+                }
                 Err(error) => tracing::debug!(%error, "a prefetch failed and will be retried"),
             },
             () = async { _ = release.wait_for(|_| false).await } => {}

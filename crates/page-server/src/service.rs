@@ -216,8 +216,8 @@ impl PageService {
 
     fn convert_store_error(&self, shard: ShardId, error: &StoreError) -> Status {
         // A compaction, here or on the owner, has replaced the run since the snapshot.
-        if matches!(error, StoreError::NotFound { .. }) {
-            let _ = self.commands.try_send(Command::ReportMissingObject(shard));
+        if let StoreError::NotFound { key } = error {
+            let _ = (self.commands).try_send(Command::ReportMissingObject(shard, key.clone()));
             return Status::aborted(error.to_string());
         }
         self.shared.metrics.store_errors.inc();

@@ -42,6 +42,13 @@ type CheckpointJob = (Arc<Checkpoint>, CatalogVersion);
 pub(crate) struct ShardTask {
     _handle: AbortOnDropHandle<()>,
     jobs: mpsc::Sender<CheckpointJob>,
+    missing_keys: mpsc::Sender<String>,
+}
+
+/// The receivers of a [`ShardTask`]. Only a claim reads them.
+struct TaskInputs {
+    jobs: mpsc::Receiver<CheckpointJob>,
+    missing_keys: mpsc::Receiver<String>,
 }
 
 impl ShardTask {
@@ -53,15 +60,26 @@ impl ShardTask {
     ) -> Self {
         // A shard has at most one pending checkpoint.
         let (jobs, job_receiver) = mpsc::channel(1);
+        let (missing_keys, key_receiver) = mpsc::channel(1);
+        let inputs = TaskInputs {
+            jobs: job_receiver,
+            missing_keys: key_receiver,
+        };
         let worker = Worker {
             shared: shared.clone(),
             id,
             commands,
         };
         Self {
-            _handle: shared.spawn_task(worker.run_task(task, job_receiver)),
+            _handle: shared.spawn_task(worker.run_task(task, inputs)),
             jobs,
+            missing_keys,
         }
+    }
+
+    /// Drops `key` while another one waits. The next read that misses it reports it again.
+    pub(crate) fn report_missing_object(&self, key: String) {
+        let _ = self.missing_keys.try_send(key);
     }
 
     pub(crate) fn write_checkpoint(
@@ -82,7 +100,7 @@ struct Worker {
 }
 
 impl Worker {
-    async fn run_task(self, task: StoreTask<ShardView>, jobs: mpsc::Receiver<CheckpointJob>) {
+    async fn run_task(self, task: StoreTask<ShardView>, inputs: TaskInputs) {
         let result = match task {
             StoreTask::RequestCheckpoint(peer) => {
                 let _ = timeout(HANDOVER_CHECKPOINT_TIMEOUT, self.request_checkpoint(peer)).await;
@@ -95,7 +113,7 @@ impl Worker {
             StoreTask::Claim {
                 view,
                 catalog_version,
-            } => match self.hold_claim(view, catalog_version, jobs).await {
+            } => match self.hold_claim(view, catalog_version, inputs).await {
                 Err(CheckpointError::Store(error)) => Err(error),
                 Err(CheckpointError::Fenced) => Ok(TaskEvent::Ended),
                 Err(error @ CheckpointError::Diverged { .. }) => {
@@ -104,8 +122,17 @@ impl Worker {
                 }
             },
         };
-        let result = result.inspect_err(|error| self.report_retry(error));
+        if let Err(error) = &result {
+            self.report_retry(error);
+            self.report_damage(error).await;
+        }
         self.send_event(result.unwrap_or(TaskEvent::Ended)).await;
+    }
+
+    async fn report_damage(&self, error: &StoreError) {
+        if let StoreError::Corrupt { .. } = error {
+            self.send_event(TaskEvent::Damaged(error.to_string())).await;
+        }
     }
 
     async fn send_event(&self, event: TaskEvent<ShardView>) {
@@ -176,7 +203,10 @@ impl Worker {
         &self,
         latest: ShardView,
         catalog_version: CatalogVersion,
-        jobs: mpsc::Receiver<CheckpointJob>,
+        TaskInputs {
+            jobs,
+            mut missing_keys,
+        }: TaskInputs,
     ) -> Result<Infallible, CheckpointError> {
         let claimant = Claimant {
             node: self.shared.node,
@@ -196,7 +226,14 @@ impl Worker {
         let (run_added, merge_failed) = (Notify::new(), Notify::new());
         let merges = [(); MAX_CONCURRENT_MERGES]
             .map(|()| Box::pin(self.merge_runs(&writer, &run_added, &merge_failed)));
+        let forward_keys = async {
+            while let Some(key) = missing_keys.recv().await {
+                writer.handle_missing_part(&key).await;
+            }
+            std::future::pending().await
+        };
         tokio::select! {
+            error = forward_keys => Err(error),
             Err(error) = self.write_checkpoints(&writer, view, jobs, &run_added) => {
                 tracing::info!(shard = %self.id.shard, %error, "checkpoint abandoned");
                 Err(error)
@@ -312,6 +349,7 @@ impl Worker {
                 }
                 Err(CheckpointError::Store(error)) => {
                     tracing::warn!(%error, "a checkpoint is not reported yet");
+                    self.report_damage(&error).await;
                     sleep(VERIFICATION_RETRY_DELAY).await;
                 }
                 Err(error) => return error,

@@ -57,6 +57,8 @@ pub(super) struct Slot<V> {
     pub(super) final_checkpoint: CheckpointRequest,
     /// When a load or a claim first failed since the last claim, or the last load as a follower.
     pub(super) failure_time: Option<Instant>,
+    /// The last [`TaskEvent::Damaged`] since a load or a verification has succeeded.
+    pub(super) damage: Option<String>,
     poll_time: Instant,
     retry_time: Instant,
     backoff: Backoff,
@@ -79,6 +81,7 @@ impl<V: CheckpointView> Slot<V> {
             suspension: None,
             final_checkpoint: CheckpointRequest::default(),
             failure_time: None,
+            damage: None,
             poll_time: Instant::ZERO,
             retry_time: Instant::ZERO,
             backoff: RETRY_BACKOFF,
@@ -132,7 +135,11 @@ impl<V: CheckpointView> ShardTable<V> {
         let ends_suspension =
             matches!(slot.phase, Phase::Loading) && slot.suspension == Some(Suspension::Checkpoint);
         match (slot.phase, event) {
-            (Phase::Loading, TaskEvent::Loaded(view)) => self.handle_load(shard, view),
+            (_, TaskEvent::Damaged(error)) => slot.damage = Some(error),
+            (Phase::Loading, TaskEvent::Loaded(view)) => {
+                slot.damage = None;
+                self.handle_load(shard, view);
+            }
             (Phase::Claiming, TaskEvent::Claimed(view)) => self.handle_claim(shard, view),
             (Phase::Claimed(claim), TaskEvent::Checkpointed(view)) => {
                 slot.backoff = RETRY_BACKOFF;
@@ -140,7 +147,7 @@ impl<V: CheckpointView> ShardTable<V> {
             }
             (Phase::Claimed(_), TaskEvent::Compacted(view)) => self.update_view(shard, view),
             (Phase::Claimed(_), TaskEvent::Verified(view)) => {
-                slot.verified_view = Some(view);
+                (slot.verified_view, slot.damage) = (Some(view), None);
                 self.report_durable(shard);
             }
             // The changes that the view covers are freed, so the shard is loaded and replayed again.

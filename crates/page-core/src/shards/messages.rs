@@ -74,6 +74,8 @@ pub enum TaskEvent<V> {
     Compacted(V),
     /// Log nodes have found a manifest that the task has created, and its runs, so its positions are durable.
     Verified(V),
+    /// An object of the shard is corrupt, or lost with no log to rebuild it. It holds the error.
+    Damaged(String),
     /// The last event of a claim whose view is not in the store's chain.
     Diverged,
     /// The last event in every other case: the task is done, has failed or is fenced.
@@ -126,6 +128,8 @@ pub enum PageLookup<'a, V> {
     Waiting,
     /// The owner's position is below the start of the log, because a run was lost after an expiry.
     Lost { lsn: Lsn, archive_start_lsn: Lsn },
+    /// The shard cannot be loaded: see [`TaskEvent::Damaged`].
+    Damaged(&'a str),
     /// This server neither owns nor follows the shard.
     NotServed,
 }

@@ -222,6 +222,8 @@ impl<V: CheckpointView> ShardTable<V> {
                     archive_start_lsn,
                 };
             }
+        } else if let Some(error) = self.find_damage(shard) {
+            return PageLookup::Damaged(error);
         }
         // A standby holds the read too, because it may be about to follow.
         match self.slots.contains_key(&shard) || self.assignments.contains_key(&shard) {
@@ -278,12 +280,23 @@ impl<V: CheckpointView> ShardTable<V> {
             .filter_map(|(&shard, slot)| Some((shard, slot.view.as_ref()?.get_manifest_number())))
     }
 
-    /// Returns the number of shards that are assigned to this server and not claimed yet.
+    /// Iterates over the shards whose checkpoint an operator must repair, each with its error.
+    pub fn iter_damaged_shards(&self) -> impl Iterator<Item = (ShardId, &str)> {
+        (self.slots.keys()).filter_map(|&shard| Some((shard, self.find_damage(shard)?)))
+    }
+
+    fn find_damage(&self, shard: ShardId) -> Option<&str> {
+        self.slots.get(&shard)?.damage.as_deref()
+    }
+
+    /// Returns the number of shards that are assigned to this server and not claimed yet. Damaged ones do
+    /// not count, because no server could claim them.
     pub fn count_unclaimed_shards(&self) -> usize {
         let is_claimed =
             |shard| (self.slots.get(shard)).is_some_and(|slot| slot.get_claim().is_some());
         (self.assignments.iter())
             .filter(|(shard, assignment)| assignment.role == Role::Owner && !is_claimed(*shard))
+            .filter(|(shard, _)| self.find_damage(**shard).is_none())
             .count()
     }
 
@@ -292,6 +305,7 @@ impl<V: CheckpointView> ShardTable<V> {
     pub fn get_claim_failure_duration(&self, now: Instant) -> Duration {
         (self.assignments.iter())
             .filter(|(_, assignment)| assignment.role == Role::Owner)
+            .filter(|(shard, _)| self.find_damage(**shard).is_none())
             .map(|(shard, _)| self.slots.get(shard).and_then(|slot| slot.failure_time))
             .map(|failure_time| now - failure_time.unwrap_or(now))
             .min()
@@ -308,10 +322,11 @@ impl<V: CheckpointView> ShardTable<V> {
             .collect()
     }
 
-    /// Returns whether every shard that this server must serve is loaded.
+    /// Returns whether every shard that this server must serve is loaded or damaged.
     pub fn has_loaded_all_shards(&self) -> bool {
         self.assignments
             .keys()
+            .filter(|&&shard| self.find_damage(shard).is_none())
             .all(|&shard| self.get_role(shard).is_none() || self.get_view(shard).is_some())
     }
 

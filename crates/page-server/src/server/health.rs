@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use walbroker_core::Instant;
-use walbroker_health::{PageServerFacts, ProcessFacts, StallTracker};
+use walbroker_health::{Cause, PageServerFacts, ProcessFacts, StallTracker};
 
 use super::Server;
 
@@ -34,7 +34,16 @@ impl Server {
             pending_checkpoint_duration: replay.get_pending_duration(now),
             max_run_count: self.find_max_run_count(),
         };
+        let damages = Vec::from_iter(self.shards.iter_damaged_shards());
+        let condition = damages.first().map(|(shard, error)| {
+            let detail = match damages.len() {
+                1 => format!("shard {shard}: {error}"),
+                count => format!("{count} shards, such as {shard}: {error}"),
+            };
+            (Cause::CheckpointDamaged, detail)
+        });
         ProcessFacts {
+            conditions: Vec::from_iter(condition),
             page_server: Some(facts),
             stream_problems: (times.streams).find_stalls(now, self.consumer.iter_waiting_streams()),
             ..ProcessFacts::default()

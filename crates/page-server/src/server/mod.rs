@@ -65,7 +65,8 @@ pub(crate) enum Command {
     ReportManifests(Vec<(ShardId, u64)>),
     ReportHotPages(Vec<HotPage>),
     ReportSilentPeer(NodeId),
-    ReportMissingObject(ShardId),
+    /// A read has not found the object with this key.
+    ReportMissingObject(ShardId, String),
 }
 
 pub(crate) struct Server {
@@ -254,7 +255,12 @@ impl Server {
             }
             Command::ReportHotPages(pages) => self.handle_hot_pages(pages),
             Command::ReportSilentPeer(peer) => self.shards.handle_silent_peer(now, peer),
-            Command::ReportMissingObject(shard) => self.shards.handle_missing_object(now, shard),
+            Command::ReportMissingObject(shard, key) => {
+                if let Some(task) = self.tasks.get(&shard) {
+                    task.report_missing_object(key);
+                }
+                self.shards.handle_missing_object(now, shard);
+            }
         }
         self.clock.now() - now
     }

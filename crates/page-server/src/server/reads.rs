@@ -74,6 +74,8 @@ impl Server {
             } => Err(Status::data_loss(format!(
                 "the checkpoint of timeline {timeline} ends at LSN {lsn}, and its log below LSN {archive_start_lsn} has expired"
             ))),
+            // The shard's other server may have loaded it before the loss.
+            PageLookup::Damaged(error) => Err(Status::unavailable(error)),
             PageLookup::NotServed => {
                 self.shared.catalog.request_refresh();
                 Err(Status::failed_precondition(format!(

@@ -206,8 +206,8 @@ impl ShardWriter {
         let get_latest = || self.last_commit.borrow().clone();
         let writer = RunWriter::new(self.objects.clone(), guard.output, is_base);
         let merged = writer.merge_runs(&inputs, get_latest).await;
-        if let Err(CheckpointError::Store(StoreError::NotFound { .. })) = merged {
-            *self.verified_manifest.lock().await = VerifiedManifest::default();
+        if let Err(CheckpointError::Store(StoreError::NotFound { key })) = &merged {
+            self.handle_missing_part(key).await;
             self.verify_last_commit().await?;
         }
         let merged = merged?;
@@ -257,6 +257,12 @@ impl ShardWriter {
         } = &*self.objects;
         let objects = store.list_objects(&RunId::format_prefix(*shard)).await?;
         let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+        keys.sort_unstable();
+        for (key, _) in view.list_parts(|_| true) {
+            if keys.binary_search(&key).is_err() {
+                self.handle_missing_part(&key).await;
+            }
+        }
         keys.retain(|key| RunId::parse_part_key(key).is_some_and(is_unused));
         if !keys.is_empty() {
             self.wait_for_deletion(&view).await?;

@@ -203,13 +203,7 @@ impl HealthMonitor {
         let store = self.catalog.get_store();
         facts.certificate_seconds = self.transport.get_certificate_seconds();
         facts.store_failure = store.find_failure();
-        facts.conditions = self
-            .health
-            .conditions
-            .borrow()
-            .clone()
-            .into_iter()
-            .collect();
+        (facts.conditions).extend(self.health.conditions.borrow().clone());
         let follower = self.catalog.find_follower();
         if let Some(version) = follower.and_then(|it| it.get_health().overdue_version) {
             (facts.conditions).push((Cause::CatalogUnverified, format!("version {version}")));

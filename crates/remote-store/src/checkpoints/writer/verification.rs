@@ -74,6 +74,22 @@ impl ShardWriter {
         Ok(view)
     }
 
+    /// Handles one answer that the store lacks `key`. If the last manifest names its run, the next
+    /// [`Self::verify_last_commit`] checks that run again, and the subscribers to commits are notified.
+    pub async fn handle_missing_part(&self, key: &str) {
+        let mut verified = self.verified_manifest.lock().await;
+        let id = RunId::parse_part_key(key);
+        self.last_commit.send_if_modified(|view| {
+            let run = (view.runs.iter()).find(|run| Some(run.reference.id) == id);
+            if let Some(run) = run {
+                verified.number = 0;
+                verified.runs.remove(&run.reference.id);
+                verified.part_keys.get_mut().remove(key);
+            }
+            run.is_some()
+        });
+    }
+
     /// Fails if this writer's manifest `number` may have replaced a deleted one. An anchor is deleted only
     /// after the next has been created, so the reads are in ascending order.
     async fn require_no_later_anchor(&self, number: u64) -> Result<(), CheckpointError> {

@@ -4,7 +4,7 @@ use walbroker_catalog::{ConsumerSpec, RetentionPolicy, RetentionScope};
 use walbroker_client::{ClientError, ClientSettings, Refusal};
 use walbroker_harness::store_service::RequestMethod;
 use walbroker_remote_store::HistoryFile;
-use walbroker_remote_store::keys::{SEGMENTS_PREFIX, parse_segment_key};
+use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, SEGMENTS_PREFIX, parse_segment_key};
 
 use super::recovery::*;
 use super::*;
@@ -265,6 +265,81 @@ async fn log_waits_for_its_page_server_whose_pages_outlast_it() {
         .get_page(log.timeline, page_number, end_lsn, TIMEOUT)
         .await;
     assert_eq!(&page.unwrap().data[..3], data);
+}
+
+/// The page server learns of the loss at a read while it runs, and at the load after a restart.
+#[tokio::test]
+async fn lost_run_with_expired_log_is_a_finding_and_stops_only_its_shard() {
+    let mut cluster = TestCluster::start(|settings| {
+        settings.store = None;
+        // One checkpoint at the exit leaves no merge, which could replace the lost run.
+        let arguments = ["--checkpoint-interval=24h", "--cache-size=0"];
+        (settings.page_server_arguments).extend(arguments.map(String::from));
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
+    let (page_number, data, mut logs) = (3, &b"old"[..], Vec::new());
+    let shards = client
+        .get_catalog_client()
+        .get_catalog()
+        .compute_shard_servers();
+    let shards = Vec::from_iter(shards.into_keys().take(2));
+    for &shard in &shards {
+        let mut log = create_log(&client, ConsumerSpec::Shard(shard), SEGMENT_BYTES).await;
+        let record = Record::Update {
+            page_number,
+            offset: 0,
+            data,
+        };
+        record.encode_into(&mut log.content).unwrap();
+        let writer = client.open_writer(log.timeline).await.unwrap();
+        writer.append(log.content.clone()).await.unwrap();
+        log.extend_to(&client, 3).await;
+        logs.push(log);
+    }
+    let reader = client.create_page_reader();
+    let read_page = async |log: &Log, timeout| {
+        let page = reader.get_page(log.timeline, page_number, to_lsn(3), timeout);
+        page.await.map(|page| page.data.slice(..data.len()))
+    };
+    for log in &logs {
+        read_page(log, TIMEOUT).await.unwrap();
+    }
+    cluster.stop_node(PAGE_SERVER).await.unwrap();
+    cluster.start_node(PAGE_SERVER).await.unwrap();
+    expire_segments(&client, &logs[0], 3).await;
+    let runs = store.join(format!("{CHECKPOINTS_PREFIX}{}/runs", shards[0]));
+    let backup = cluster.get_directory().join("runs");
+    std::fs::rename(&runs, &backup).unwrap();
+    let finding = "page checkpoint is lost or corrupt";
+
+    for is_restarted in [false, true] {
+        if is_restarted {
+            cluster.get_node_mut(PAGE_SERVER).kill_process().unwrap();
+            cluster.start_node(PAGE_SERVER).await.unwrap();
+        }
+        let expected = match is_restarted {
+            true => "the expired log of timeline",
+            false => "does not exist",
+        };
+        wait_until("a read names the lost object", async || {
+            let error = read_page(&logs[0], Duration::from_secs(1))
+                .await
+                .unwrap_err();
+            error.to_string().contains(expected)
+        })
+        .await;
+        wait_for_status_text(&cluster, finding, true).await;
+        assert_eq!(read_page(&logs[1], TIMEOUT).await.unwrap(), data);
+    }
+
+    std::fs::create_dir_all(&runs).unwrap();
+    for entry in std::fs::read_dir(&backup).unwrap().map(Result::unwrap) {
+        std::fs::rename(entry.path(), runs.join(entry.file_name())).unwrap();
+    }
+    assert_eq!(read_page(&logs[0], TIMEOUT).await.unwrap(), data);
+    wait_for_status_text(&cluster, finding, false).await;
 }
 
 #[tokio::test]
