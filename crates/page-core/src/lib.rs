@@ -20,7 +20,7 @@ pub use event::PageServerEvent;
 pub use ownership::{
     EXIT_PERMIT_TIMEOUT, PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe,
 };
-pub use replay::{ApplyOutcome, RecentPage, Replay, ReplaySettings};
+pub use replay::{ApplyOutcome, RecentPage, Replay, ReplayJob, ReplaySettings, run_jobs_in_order};
 pub use shards::{
     CheckpointRequest, CheckpointStatus, CheckpointView, PageLookup, ShardCommand, ShardLags,
     ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId,

@@ -1,7 +1,7 @@
 //! The page server: replays timelines into pages, serves them, and checkpoints them by shard.
 //!
-//! The caller's thread runs the event loop, which applies the log. A second thread serves gRPC and
-//! builds pages, and a background runtime makes all store requests and probes.
+//! The caller's thread runs the event loop, which receives and applies the log. Further threads
+//! apply its large batches, one serves gRPC and builds pages, and a background runtime makes all store requests and probes.
 
 mod applied_log;
 mod fetch_queue;

@@ -178,7 +178,7 @@ pub async fn run_page_server(
         follows_always: !settings.no_followers,
         replay,
     };
-    let event_loop = Server::new(shared.clone(), shard_settings, consumer, applied_log);
+    let event_loop = Server::new(shared.clone(), shard_settings, consumer, applied_log)?;
     let service = PageService::new(shared, event_loop.get_command_sender());
     let (health_service, inspections, _monitor_tasks) =
         HealthMonitor::start(&context, &settings.fleet, &settings.store, catalog.clone());

@@ -323,6 +323,17 @@ impl LogConsumer {
         }
     }
 
+    /// Handles what has arrived, without waiting, while other threads apply the last batch. Its chunks
+    /// are queued for the next one.
+    #[doc(hidden)]
+    pub fn receive_input(&mut self) {
+        self.sessions.receive_events();
+        self.drain_link_events();
+        if self.clock.now() >= self.consumer.get_next_deadline() {
+            self.handle_tick();
+        }
+    }
+
     fn take_activities(&mut self) -> Vec<Activity> {
         let mut activities = self.consumer.take_activities();
         for activity in &activities {

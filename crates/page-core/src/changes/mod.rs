@@ -9,9 +9,10 @@ mod pool;
 use std::sync::Arc;
 
 use walbroker_core::Lsn;
+use walbroker_core::prefetch::prefetch_object;
 
 use self::layer::Layer;
-pub(super) use self::pool::BufferPool;
+pub(super) use self::pool::{BufferPool, MIN_BUFFER_BYTES};
 
 /// The changes to the pages of one timeline.
 #[derive(Clone, Debug, Default)]
@@ -75,6 +76,12 @@ impl PageChanges {
 
     pub(super) fn prefetch_buffer(&self) {
         self.active.prefetch_buffer();
+    }
+
+    pub(super) fn prefetch_layers(&self) {
+        for (_, layer) in &self.frozen {
+            prefetch_object(&**layer);
+        }
     }
 
     /// Freezes the active layer, whose records end at or below `lsn`.

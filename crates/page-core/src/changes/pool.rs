@@ -1,8 +1,10 @@
 //! The buffers that hold patches in log order.
 
+pub(crate) const MIN_BUFFER_BYTES: usize = 1 << 10;
+
 /// A timeline's buffers grow with its changes, so that a quiet one wastes little memory and a busy one
 /// rarely needs the next.
-const BUFFER_SIZES: [usize; 3] = [1 << 10, 4 << 10, 16 << 10];
+const BUFFER_SIZES: [usize; 3] = [MIN_BUFFER_BYTES, 4 << 10, 16 << 10];
 
 /// A buffer is at most this fraction of the timeline's earlier ones, unless its first patch needs more.
 const GROWTH_DIVISOR: usize = 4;

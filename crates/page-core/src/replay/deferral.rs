@@ -6,6 +6,7 @@ use walbroker_client_core::consumer::Chunk;
 use walbroker_core::TimelineId;
 
 use super::{ApplyOutcome, MemoryUsage, Replay, SHARD_INVARIANT, TIMELINE_INVARIANT};
+use crate::changes::MIN_BUFFER_BYTES;
 
 /// The changes may exceed their limit by this much and one chunk. It covers the chunks that are in flight
 /// when a few timelines pause, which would otherwise be sent twice.
@@ -40,13 +41,28 @@ impl Replay {
         (limit_bytes.saturating_add(MAX_EXCESS_BYTES)).saturating_sub(total_bytes)
     }
 
-    /// Returns `None` if `chunk` may be applied. Otherwise its timeline is paused before it.
-    pub(super) fn defer_chunk(&mut self, chunk: &Chunk) -> Option<ApplyOutcome> {
-        let must_pause = !self.deferrals.contains_key(&chunk.timeline);
-        if must_pause {
+    /// Returns how many of the first `chunks` fit the memory of any shard, whatever their content.
+    pub(super) fn count_admitted_chunks(&self, chunks: &[Chunk]) -> usize {
+        let MemoryUsage {
+            limit_bytes,
+            mut total_bytes,
+            followed_bytes,
+        } = self.memory;
+        total_bytes = total_bytes.max(followed_bytes + limit_bytes / 2);
+        let is_admitted = |chunk: &&Chunk| {
+            total_bytes += MIN_BUFFER_BYTES + chunk.data.len() * MAX_EXPANSION_FACTOR;
+            total_bytes <= limit_bytes && !self.deferrals.contains_key(&chunk.timeline)
+        };
+        chunks.iter().take_while(is_admitted).count()
+    }
+
+    /// Returns false if `chunk` may be applied. Otherwise its timeline is paused before it.
+    pub(super) fn defer_chunk(&mut self, chunk: &Chunk, outcome: &mut ApplyOutcome) -> bool {
+        if !self.deferrals.contains_key(&chunk.timeline) {
             if self.get_headroom_bytes(chunk.timeline) > 0 {
-                return None;
+                return false;
             }
+            outcome.deferred_timelines.push(chunk.timeline);
             self.deferral_count += 1;
             let deferral = Deferral {
                 chunk_bytes: chunk.data.len().next_power_of_two(),
@@ -60,11 +76,7 @@ impl Replay {
             let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
             shard.paused_timelines.insert(chunk.timeline);
         }
-        Some(ApplyOutcome {
-            must_pause,
-            is_deferred: true,
-            ..ApplyOutcome::default()
-        })
+        true
     }
 
     /// Ends as many deferrals as the headroom covers, and at least one if there is any.

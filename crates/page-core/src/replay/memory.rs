@@ -203,9 +203,10 @@ impl Replay {
         id: TimelineId,
         update: impl FnOnce(&mut Timeline, &mut BufferPool),
     ) {
-        if let Some(timeline) = self.timelines.get_mut(&id) {
+        let partition = self.timelines.get_partition_mut(id);
+        if let Some(timeline) = partition.timelines.get_mut(&id) {
             let previous_bytes = timeline.pages.get_memory_bytes();
-            update(timeline, &mut self.pool);
+            update(timeline, &mut partition.pool);
             let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
             self.memory
                 .record_change(shard, previous_bytes, timeline.pages.get_memory_bytes());

@@ -1,5 +1,6 @@
 //! The in-memory state of a page server: what it applied since each shard's last checkpoint.
 
+mod batch;
 mod deferral;
 mod following;
 mod hibernation;
@@ -7,31 +8,29 @@ mod memory;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod timeline_table;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use walbroker_client_core::consumer::Chunk;
-use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::{Instant, Lsn, ShardId, TimelineId};
 
+pub use self::batch::{ApplyOutcome, ReplayJob, run_jobs_in_order};
 use self::deferral::Deferral;
 use self::memory::{Cancellation, MemoryUsage};
 pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
+use self::timeline_table::{PREFETCH_COUNT, TimelineTable};
 use super::changes::BufferPool;
-use super::{Checkpoint, PageChanges, Record, ReplayPosition, TimelineCheckpoint};
+use super::{Checkpoint, PageChanges, ReplayPosition, TimelineCheckpoint};
 
 /// A shard is stalled once it has waited this long for a checkpoint.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The pool keeps up to this fraction of the memory limit, which covers several checkpoints.
 const POOL_DIVISOR: usize = 24;
-
-/// Each timeline may keep this fraction of the memory limit unsorted, while a quarter of it is in use at most.
-const UNSORTED_DIVISOR: usize = 256;
 
 /// The limits of a [`Replay`].
 #[derive(Clone, Copy, Debug)]
@@ -44,18 +43,6 @@ pub struct ReplaySettings {
     /// before a timeline was paused can exceed it.
     pub memory_limit_bytes: usize,
     pub jitter_seed: u64,
-}
-
-/// The effect of one chunk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ApplyOutcome {
-    pub record_count: usize,
-    /// The bytes that belong to no record.
-    pub skipped_bytes: usize,
-    /// The caller pauses the stream until [`Replay::take_resumable_timelines`] returns it.
-    pub must_pause: bool,
-    /// The chunk was not applied. Before it pauses the stream, the caller restarts it at the applied LSN.
-    pub is_deferred: bool,
 }
 
 /// The part of a page that is not in a committed checkpoint.
@@ -126,10 +113,9 @@ struct Shard {
 #[derive(Debug)]
 pub struct Replay {
     settings: ReplaySettings,
-    timelines: FxHashMap<TimelineId, Timeline>,
+    timelines: TimelineTable,
     shards: FxHashMap<ShardId, Shard>,
     memory: MemoryUsage,
-    pool: BufferPool,
     deferrals: FxHashMap<TimelineId, Deferral>,
     deferral_count: u64,
 }
@@ -142,11 +128,10 @@ impl Replay {
     pub fn new(settings: ReplaySettings) -> Self {
         Self {
             settings,
-            timelines: FxHashMap::default(),
+            timelines: TimelineTable::new(settings.memory_limit_bytes / POOL_DIVISOR),
             shards: FxHashMap::default(),
             deferrals: FxHashMap::default(),
             deferral_count: 0,
-            pool: BufferPool::new(settings.memory_limit_bytes / POOL_DIVISOR),
             memory: MemoryUsage {
                 limit_bytes: settings.memory_limit_bytes,
                 ..MemoryUsage::default()
@@ -200,7 +185,7 @@ impl Replay {
             durable_lsn,
             ..Timeline::default()
         };
-        assert!(self.timelines.insert(timeline, state).is_none());
+        self.timelines.insert(timeline, state);
     }
 
     /// Drops a timeline of `shard`, from the next checkpoint too. Returns whether it was awake.
@@ -228,98 +213,28 @@ impl Replay {
         true
     }
 
-    /// Starts loading the state that `chunks` change into the processor's cache.
-    pub fn prefetch_timelines(&self, chunks: &[Chunk]) {
-        let timelines = chunks
-            .iter()
-            .filter_map(|chunk| self.timelines.get(&chunk.timeline));
-        timelines.clone().for_each(prefetch_object);
-        timelines.for_each(|timeline| timeline.pages.prefetch_buffer());
-    }
-
-    /// Applies the records that end in `chunk`, unless the memory limit is exceeded.
-    ///
-    /// # Panics
-    /// Unless the chunk starts at the applied LSN of an added timeline.
-    pub fn apply_chunk(&mut self, chunk: &Chunk) -> ApplyOutcome {
-        if let Some(outcome) = self.defer_chunk(chunk) {
-            return outcome;
-        }
-        let timeline = self
-            .timelines
-            .get_mut(&chunk.timeline)
-            .expect("the timeline was added");
-        assert_eq!(
-            chunk.lsn, timeline.position.lsn,
-            "gap in timeline {}",
-            chunk.timeline
-        );
-        let MemoryUsage {
-            limit_bytes,
-            total_bytes,
-            ..
-        } = self.memory;
-        self.pool.unsorted_bytes =
-            usize::from(total_bytes <= limit_bytes / 4) * (limit_bytes / UNSORTED_DIVISOR);
-        let mut record_count = 0;
-        let end_lsn = chunk.lsn + chunk.data.len() as u64;
-        let previous_bytes = timeline.pages.get_memory_bytes();
-        let skipped_bytes = timeline
-            .position
-            .decoder
-            .decode_chunk(&chunk.data, |record, _| {
-                record_count += 1;
-                if let Record::Update {
-                    page_number,
-                    offset,
-                    data,
-                } = record
-                {
-                    timeline.pages.push_pooled_patch(
-                        &mut self.pool,
-                        page_number,
-                        offset,
-                        data,
-                        end_lsn,
-                    );
-                }
-            });
-        timeline.position.lsn = end_lsn;
-        timeline.position.term = chunk.term;
-        let shard = self.shards.get_mut(&timeline.shard).expect(SHARD_INVARIANT);
-        shard.schedule.record_change();
-        let memory_bytes = timeline.pages.get_memory_bytes();
-        self.memory
-            .record_change(shard, previous_bytes, memory_bytes);
-        let must_pause = memory_bytes
-            > self
-                .memory
-                .compute_timeline_limit(shard, self.timelines.len())
-            && shard.paused_timelines.insert(chunk.timeline);
-        ApplyOutcome {
-            record_count,
-            skipped_bytes,
-            must_pause,
-            is_deferred: false,
-        }
-    }
-
     /// Returns, without copying them, the changes of `shard` since its committed checkpoint.
     pub(super) fn freeze_changes(&mut self, shard: ShardId) -> Checkpoint {
-        let shard = &self.shards[&shard];
-        let timelines = shard.timelines.iter().filter_map(|id| {
-            let timeline = self.timelines.get_mut(id).expect(TIMELINE_INVARIANT);
-            timeline.has_changes().then(|| {
-                timeline.pages.freeze_layer(timeline.position.lsn);
-                TimelineCheckpoint {
-                    position: timeline.position.clone(),
-                    pages: timeline.pages.share_frozen_layers(),
+        let ids = self.list_timelines(shard);
+        let mut timelines = Vec::with_capacity(ids.len());
+        for window in ids.chunks(PREFETCH_COUNT) {
+            (self.timelines).prefetch_timelines(window.iter().copied(), |_| {});
+            for id in window {
+                let timeline = self.timelines.get_mut(id).expect(TIMELINE_INVARIANT);
+                if timeline.has_changes() {
+                    timeline.pages.freeze_layer(timeline.position.lsn);
+                    timelines.push(TimelineCheckpoint {
+                        position: timeline.position.clone(),
+                        pages: timeline.pages.share_frozen_layers(),
+                    });
                 }
-            })
-        });
+            }
+        }
         Checkpoint {
-            timelines: timelines.collect(),
-            deleted_timelines: shard.deleted_timelines.iter().copied().collect(),
+            timelines,
+            deleted_timelines: Vec::from_iter(
+                self.shards[&shard].deleted_timelines.iter().copied(),
+            ),
         }
     }
 
@@ -405,19 +320,22 @@ impl Replay {
         for timeline in &checkpoint.deleted_timelines {
             shard.deleted_timelines.remove(timeline);
         }
-        for TimelineCheckpoint { position, .. } in &checkpoint.timelines {
-            self.update_timeline(position.timeline, |timeline, pool| {
-                timeline.durable_lsn = position.lsn;
-                timeline.pages.discard_changes(pool, position.lsn);
-            });
+        for window in checkpoint.timelines.chunks(PREFETCH_COUNT) {
+            let ids = window.iter().map(|entry| entry.position.timeline);
+            (self.timelines).prefetch_timelines(ids, |timeline| timeline.pages.prefetch_layers());
+            for TimelineCheckpoint { position, .. } in window {
+                self.update_timeline(position.timeline, |timeline, pool| {
+                    timeline.durable_lsn = position.lsn;
+                    timeline.pages.discard_changes(pool, position.lsn);
+                });
+            }
         }
-        for entry in Arc::get_mut(&mut checkpoint)
+        for TimelineCheckpoint { position, pages } in Arc::get_mut(&mut checkpoint)
             .into_iter()
             .flat_map(|unshared| &mut unshared.timelines)
         {
-            entry
-                .pages
-                .recycle_buffers(&mut self.pool, entry.position.lsn);
+            let pool = &mut self.timelines.get_partition_mut(position.timeline).pool;
+            pages.recycle_buffers(pool, position.lsn);
         }
         checkpoint
     }

@@ -1,7 +1,8 @@
+use walbroker_client_core::consumer::Chunk;
 use walbroker_core::{NodeId, StreamEpoch, Term};
 
 use super::*;
-use crate::{PAGE_SIZE, apply_delta};
+use crate::{PAGE_SIZE, Record, apply_delta};
 
 const SHARD: ShardId = ShardId(0);
 const BUSY: TimelineId = TimelineId { high: 0, low: 1 };
@@ -45,15 +46,30 @@ fn encode_update(page_number: u32, data: &[u8]) -> Vec<u8> {
     encoded
 }
 
-fn apply_bytes(replay: &mut Replay, timeline: TimelineId, data: &[u8]) -> ApplyOutcome {
-    replay.apply_chunk(&Chunk {
+fn create_chunk(timeline: TimelineId, lsn: Lsn, data: &[u8]) -> Chunk {
+    Chunk {
         timeline,
-        lsn: replay.get_applied_lsn(timeline).unwrap(),
+        lsn,
         term: Term(1),
         source: NodeId(1),
         epoch: StreamEpoch::default(),
         data: data.to_vec().into(),
-    })
+    }
+}
+
+fn apply_bytes(replay: &mut Replay, timeline: TimelineId, data: &[u8]) -> ApplyOutcome {
+    let chunk = create_chunk(timeline, replay.get_applied_lsn(timeline).unwrap(), data);
+    replay.apply_chunks(&mut vec![chunk], run_jobs_in_order)
+}
+
+impl ApplyOutcome {
+    fn is_deferred(&self) -> bool {
+        !self.deferred_timelines.is_empty()
+    }
+
+    fn must_pause(&self) -> bool {
+        self.is_deferred() || !self.paused_timelines.is_empty()
+    }
 }
 
 fn poll_after(replay: &mut Replay, elapsed: Duration) -> Option<Arc<Checkpoint>> {
@@ -112,12 +128,12 @@ fn stalled_checkpoint_pauses_only_the_busy_timeline() {
             BUSY,
             &encode_update(page_number, &[1; PAGE_SIZE]),
         )
-        .must_pause
+        .must_pause()
     });
     assert!(is_paused);
     for page_number in 0..500 {
         assert!(
-            !apply_bytes(&mut replay, QUIET, &encode_update(page_number, &[1; 200])).must_pause
+            !apply_bytes(&mut replay, QUIET, &encode_update(page_number, &[1; 200])).must_pause()
         );
     }
     assert!(replay.get_memory_bytes() < MEMORY_LIMIT_BYTES);
@@ -194,7 +210,7 @@ fn quiet_timelines_fill_the_whole_memory_beside_busy_ones_without_checkpoints() 
             let record = encode_update(second % 4, &[1; 120]);
             for &timeline in &quiet {
                 let outcome = apply_bytes(&mut replay, timeline, &record);
-                assert!(!outcome.must_pause, "paused after {second} s");
+                assert!(!outcome.must_pause(), "paused after {second} s");
             }
             assert!(replay.get_memory_bytes() < replay.memory.limit_bytes);
         }
@@ -276,13 +292,13 @@ fn follower_has_the_whole_memory_limit_only_while_its_owner_is_silent() {
     let mut replay = create_replay();
     replay.set_followed(SHARD, true);
     let mut records = (0..).map(|page_number| encode_update(page_number, &[1; PAGE_SIZE]));
-    records.find(|record| apply_bytes(&mut replay, BUSY, record).must_pause);
+    records.find(|record| apply_bytes(&mut replay, BUSY, record).must_pause());
     assert!(replay.get_memory_bytes() < MEMORY_LIMIT_BYTES / 2);
     assert_eq!(replay.take_resumable_timelines(), []);
 
     replay.set_owner_silent(SHARD, true);
     assert_eq!(replay.take_resumable_timelines(), [BUSY]);
-    records.find(|record| apply_bytes(&mut replay, BUSY, record).must_pause);
+    records.find(|record| apply_bytes(&mut replay, BUSY, record).must_pause());
     assert!((MEMORY_LIMIT_BYTES * 3 / 4..MEMORY_LIMIT_BYTES).contains(&replay.get_memory_bytes()));
 }
 
@@ -319,7 +335,7 @@ fn backlog_of_a_followed_shard_defers_no_owned_timeline() {
             ..ReplayPosition::default()
         };
         replay.add_timeline(followed, position);
-        apply_bytes(&mut replay, timeline, &log).is_deferred
+        apply_bytes(&mut replay, timeline, &log).is_deferred()
     }));
     assert!(
         !outcomes[0] && !outcomes[18..].contains(&false),
@@ -327,4 +343,55 @@ fn backlog_of_a_followed_shard_defers_no_owned_timeline() {
     );
     assert_eq!(replay.take_resumable_timelines(), []);
     assert_eq!(apply_bytes(&mut replay, QUIET, &log).record_count, 128);
+}
+
+/// The batch is twice the limit, so its start runs on threads, and its end is refused.
+#[test]
+fn batch_on_threads_equals_its_chunks_in_order() {
+    let settings = ReplaySettings {
+        memory_limit_bytes: 32 << 20,
+        ..create_replay().settings
+    };
+    let [mut parallel, mut serial] = [(); 2].map(|()| Replay::new(settings));
+    let mut timelines = Vec::new();
+    for replay in [&mut parallel, &mut serial] {
+        replay.add_shard(Instant::ZERO, SHARD);
+        timelines = add_timelines(replay, 1..100);
+    }
+    let mut chunks = Vec::new();
+    for (index, &timeline) in timelines.iter().enumerate() {
+        let record_count = if index % 2 == 0 { 160 } else { 3 };
+        let updates = (0..record_count).map(|page| encode_update(page, &[index as u8; 8000]));
+        let log = Vec::from_iter(updates.flatten());
+        let parts = log.chunks(5000).zip((0..).step_by(5000));
+        chunks.extend(parts.map(|(data, lsn)| create_chunk(timeline, Lsn(lsn), data)));
+    }
+    chunks.sort_by_key(|chunk| chunk.lsn);
+    let (mut expected_chunks, mut record_count) = (Vec::new(), 0);
+    for chunk in &chunks {
+        let mut batch = vec![chunk.clone()];
+        record_count += (serial.apply_chunks(&mut batch, run_jobs_in_order)).record_count;
+        expected_chunks.extend(batch);
+    }
+    assert!(expected_chunks.len() < chunks.len());
+
+    let mut max_job_count = 0;
+    let outcome = parallel.apply_chunks(&mut chunks, |jobs| {
+        let jobs = jobs.iter_mut().filter(|job| !job.get_chunks().is_empty());
+        std::thread::scope(|scope| {
+            let threads = jobs.map(|job| scope.spawn(|| job.apply_records()));
+            max_job_count = threads.count().max(max_job_count);
+        });
+    });
+    assert_eq!(max_job_count, timeline_table::PARTITION_COUNT);
+    assert!(chunks == expected_chunks && outcome.record_count == record_count);
+    assert_eq!(parallel.get_memory_bytes(), serial.get_memory_bytes());
+    for timeline in timelines {
+        assert_eq!(parallel.is_paused(timeline), serial.is_paused(timeline));
+        for page in [0, 2, 100] {
+            assert!(
+                parallel.get_recent_page(timeline, page) == serial.get_recent_page(timeline, page)
+            );
+        }
+    }
 }

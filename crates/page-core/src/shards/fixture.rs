@@ -12,6 +12,7 @@ use walbroker_core::{CatalogVersion, StreamEpoch, Term, TimelineId};
 use super::*;
 use crate::{
     Checkpoint, PAGE_SIZE, PageServerEvent, Record, RecordDecoder, ReplayPosition, apply_delta,
+    run_jobs_in_order,
 };
 
 pub(super) const PAGE_COUNT: u32 = 64;
@@ -191,14 +192,15 @@ impl Fleet {
             data: b"data",
         };
         record.encode_into(&mut data).unwrap();
-        self.servers[index].table.apply_chunk(&Chunk {
+        let chunk = Chunk {
             timeline: other.unwrap().id,
             lsn: Lsn(0),
             term: Term(1),
             source: NodeId(0),
             epoch: StreamEpoch::default(),
             data: data.into(),
-        });
+        };
+        (self.servers[index].table).apply_chunks(&mut vec![chunk], run_jobs_in_order);
         self.servers[index].table.take_commands();
     }
 
@@ -370,14 +372,15 @@ impl Fleet {
         if claim != StreamEpoch::FOLLOWER_CLAIM && Some(claim) < highest_claim {
             server.table.handle_fenced_stream(self.now, timeline);
         } else if !data.is_empty() {
-            server.table.apply_chunk(&Chunk {
+            let chunk = Chunk {
                 timeline,
                 lsn,
                 term: Term(1),
                 source: NodeId(0),
                 epoch: StreamEpoch { claim, counter: 1 },
                 data: data[..data.len().min(max_bytes)].to_vec().into(),
-            });
+            };
+            (server.table).apply_chunks(&mut vec![chunk], run_jobs_in_order);
         }
         self.execute_commands(index);
     }

@@ -35,7 +35,7 @@ use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
 use self::pacing::ChangeBudgets;
 use self::streams::find_start_position;
-use super::{ApplyOutcome, PROBE_INTERVAL, RecentPage, Replay, ReplaySettings};
+use super::{ApplyOutcome, PROBE_INTERVAL, RecentPage, Replay, ReplayJob, ReplaySettings};
 
 /// How long a standby follows after its owner's last missed probe. It outlasts a takeover, and keeps
 /// an owner that misses a probe now and then from causing one replay after another.
@@ -174,15 +174,18 @@ impl<V: CheckpointView> ShardTable<V> {
         }
     }
 
-    /// Applies a chunk of a started stream.
-    pub fn apply_chunk(&mut self, chunk: &Chunk) -> ApplyOutcome {
-        let outcome = self.replay.apply_chunk(chunk);
-        if outcome.must_pause {
-            if outcome.is_deferred {
-                self.restart_stream(chunk.timeline);
-            }
-            (self.commands).push(ShardCommand::SetPaused(chunk.timeline, true));
+    /// Applies chunks of started streams: see [`Replay::apply_chunks`].
+    pub fn apply_chunks(
+        &mut self,
+        chunks: &mut Vec<Chunk>,
+        run_jobs: impl FnMut(&mut [ReplayJob<'_>]),
+    ) -> ApplyOutcome {
+        let outcome = self.replay.apply_chunks(chunks, run_jobs);
+        for &timeline in &outcome.deferred_timelines {
+            self.restart_stream(timeline);
         }
+        let timelines = (outcome.paused_timelines.iter()).chain(&outcome.deferred_timelines);
+        (self.commands).extend(timelines.map(|&timeline| ShardCommand::SetPaused(timeline, true)));
         outcome
     }
 

@@ -2,6 +2,7 @@
 
 mod health;
 mod reads;
+mod replay_threads;
 mod shards;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use walbroker_service::Inspection;
 
 pub(crate) use self::reads::PageRead;
 use self::reads::WaitingReads;
+use self::replay_threads::ReplayThreads;
 use self::shards::CheckpointWaiter;
 use crate::applied_log::AppliedLog;
 use crate::peers::{monitor_peers, watch_owners};
@@ -75,6 +77,9 @@ pub(crate) struct Server {
     shards: ShardTable<ShardView>,
     is_standby: bool,
     consumer: LogConsumer,
+    replay_threads: ReplayThreads,
+    /// Whether `consumer` may have queued chunks.
+    has_read_ahead: bool,
     applied_log: AppliedLog,
     tasks: BTreeMap<ShardId, ShardTask>,
     /// The current view of each served shard, for [`crate::prefetch::maintain_cache`].
@@ -96,9 +101,11 @@ impl Server {
         settings: ShardSettings,
         consumer: LogConsumer,
         applied_log: AppliedLog,
-    ) -> Self {
+    ) -> anyhow::Result<Self> {
         let (command_sender, commands) = mpsc::channel(MAX_CONCURRENT_READS);
-        Self {
+        Ok(Self {
+            replay_threads: ReplayThreads::start()?,
+            has_read_ahead: false,
             clock: Clock::start(),
             shared,
             shards: ShardTable::new(settings),
@@ -116,7 +123,7 @@ impl Server {
             read_count: 0,
             last_lags: None,
             drain_start_time: None,
-        }
+        })
     }
 
     pub(crate) fn get_command_sender(&self) -> mpsc::Sender<Command> {
@@ -145,18 +152,20 @@ impl Server {
         self.apply_catalog()?;
         let mut is_batch_due = false;
         loop {
-            self.execute_shard_commands();
-            // The consumer publishes durable positions when it is polled, after this flush.
-            shared.context.event_log.flush_events();
+            if self.has_read_ahead {
+                // The next batch is ready, and the runtime's timers and other tasks must run too.
+                tokio::task::yield_now().await;
+            }
+            self.flush_outputs();
             if std::mem::take(&mut is_batch_due)
                 && let Some(batch) = self.consumer.next_batch().now_or_never()
             {
-                self.handle_batch(batch);
+                self.handle_batch(batch, true);
                 continue;
             }
             tokio::select! {
                 batch = self.consumer.next_batch() => {
-                    self.handle_batch(batch);
+                    self.handle_batch(batch, true);
                     while !is_batch_due && let Ok(command) = self.commands.try_recv() {
                         is_batch_due = self.handle_command(command) >= SLOW_COMMAND_DURATION;
                     }
@@ -178,27 +187,47 @@ impl Server {
         }
     }
 
-    fn handle_batch(&mut self, mut batch: ConsumerBatch) {
-        self.shards.get_replay().prefetch_timelines(&batch.chunks);
-        // An atomic addition would wait for the cache misses of each chunk's writes.
-        let (mut byte_count, mut record_count, mut skipped_bytes) = (0, 0, 0);
-        batch.chunks.retain(|chunk| {
-            let outcome = self.shards.apply_chunk(chunk);
-            if outcome.is_deferred {
-                return false;
+    /// Executes the commands, after which the consumer may be polled.
+    fn flush_outputs(&mut self) {
+        self.execute_shard_commands();
+        // The consumer publishes durable positions when it is polled, after this flush.
+        self.shared.context.event_log.flush_events();
+    }
+
+    /// Precedes each input that may change a claim or compare the streams with the applied positions.
+    fn apply_read_ahead(&mut self) {
+        if std::mem::take(&mut self.has_read_ahead) {
+            self.flush_outputs();
+            if let Some(batch) = self.consumer.next_batch().now_or_never() {
+                self.handle_batch(batch, false);
             }
+        }
+    }
+
+    /// With `may_read_ahead`, the consumer may queue its next batch while other threads apply this one. It
+    /// drops the queued chunks of a stream that a command replaces.
+    fn handle_batch(&mut self, mut batch: ConsumerBatch, may_read_ahead: bool) {
+        self.has_read_ahead = false;
+        let is_fenced = |event| matches!(event, &ConsumerEvent::Fenced { .. });
+        let may_read_ahead = may_read_ahead && !batch.events.iter().any(is_fenced);
+        let outcome = self.shards.apply_chunks(&mut batch.chunks, |jobs| {
+            self.replay_threads.run_jobs(jobs, || {
+                if may_read_ahead && !std::mem::replace(&mut self.has_read_ahead, true) {
+                    self.consumer.receive_input();
+                }
+            })
+        });
+        let mut byte_count = 0;
+        for chunk in &batch.chunks {
             byte_count += chunk.data.len();
-            record_count += outcome.record_count;
-            skipped_bytes += outcome.skipped_bytes;
             if !self.waiting_reads.is_empty() {
                 self.resume_reads(chunk.timeline, chunk.lsn + chunk.data.len() as u64);
             }
-            true
-        });
+        }
         let metrics = &self.shared.metrics;
         metrics.applied_bytes.inc_by(byte_count as u64);
-        metrics.applied_records.inc_by(record_count as u64);
-        metrics.skipped_bytes.inc_by(skipped_bytes as u64);
+        metrics.applied_records.inc_by(outcome.record_count as u64);
+        metrics.skipped_bytes.inc_by(outcome.skipped_bytes as u64);
         self.applied_log.record_chunks(&batch.chunks);
         for &activity in &batch.activities {
             self.shards.handle_activity(activity);
@@ -225,6 +254,9 @@ impl Server {
 
     /// Returns the time that it took.
     fn handle_command(&mut self, command: Command) -> Duration {
+        if !matches!(command, Command::ReadPage(_)) {
+            self.apply_read_ahead();
+        }
         let now = self.clock.now();
         match command {
             Command::ReadPage(read) => self.handle_read(read),
@@ -284,6 +316,7 @@ impl Server {
     }
 
     fn handle_tick(&mut self) {
+        self.apply_read_ahead();
         self.shared.context.liveness.record_tick();
         self.applied_log.flush_ranges();
         self.expire_reads();

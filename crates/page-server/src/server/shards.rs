@@ -24,6 +24,7 @@ pub(super) struct CheckpointWaiter {
 
 impl Server {
     pub(super) fn apply_catalog(&mut self) -> anyhow::Result<()> {
+        self.apply_read_ahead();
         let (node, catalog) = (self.shared.node, self.shared.catalog.get_catalog());
         let generation = catalog
             .get_node(node)

@@ -329,14 +329,15 @@ impl PageServerProcess {
     }
 
     fn flush_outputs(&mut self, environment: &mut Environment<'_>) {
-        for chunk in self.consumer.take_chunks() {
+        let mut chunks = self.consumer.take_chunks();
+        for chunk in &chunks {
             let stream = self
                 .streams
                 .get_mut(&chunk.timeline)
                 .expect("P3: a chunk of a removed timeline");
-            stream.check_chunk(environment.world, &chunk);
-            self.shards.apply_chunk(&chunk);
+            stream.check_chunk(environment.world, chunk);
         }
+        (self.shards).apply_chunks(&mut chunks, walbroker_page_core::run_jobs_in_order);
         for activity in self.consumer.take_activities() {
             if let Activity::Hibernated(timeline) = activity {
                 self.progress.unregister_timeline(timeline);
