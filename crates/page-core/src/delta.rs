@@ -5,13 +5,12 @@
 //! one patch over the whole page.
 
 use super::PAGE_SIZE;
+use crate::changes::BufferPool;
 
 const PATCH_HEADER_BYTES: usize = 4;
 
 /// A delta of this size is merged instead of grown, which bounds a hot page's memory and read time.
 const MERGE_THRESHOLD_BYTES: usize = PAGE_SIZE + PAGE_SIZE / 4;
-
-const GROWTH_BYTES: usize = 512;
 
 /// The updates of one page since a checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,16 +24,24 @@ impl PageDelta {
     /// # Panics
     /// If `data` extends beyond the page.
     pub fn push_patch(&mut self, offset: u16, data: &[u8]) {
+        self.push_pooled_patch(&mut BufferPool::new(0), offset, data);
+    }
+
+    pub(super) fn push_pooled_patch(&mut self, pool: &mut BufferPool, offset: u16, data: &[u8]) {
         assert!(usize::from(offset) + data.len() <= PAGE_SIZE);
         if data.len() == PAGE_SIZE {
             self.encoded.clear();
         }
-        self.reserve_bytes(PATCH_HEADER_BYTES + data.len());
+        self.reserve_bytes(pool, PATCH_HEADER_BYTES + data.len());
         write_patch(&mut self.encoded, offset.into(), data);
     }
 
     /// Adds encoded `deltas`, oldest first.
-    pub(super) fn append_deltas<'a>(&mut self, deltas: impl Iterator<Item = &'a [u8]> + Clone) {
+    pub(super) fn append_deltas<'a>(
+        &mut self,
+        pool: &mut BufferPool,
+        deltas: impl Iterator<Item = &'a [u8]> + Clone,
+    ) {
         let byte_count = deltas.clone().map(<[u8]>::len).sum();
         if byte_count > MERGE_THRESHOLD_BYTES {
             let mut merger = DeltaMerger::default();
@@ -43,11 +50,11 @@ impl PageDelta {
             self.encoded.clear();
             return merger.finish_delta(false, &mut self.encoded);
         }
-        self.reserve_bytes(byte_count);
+        self.reserve_bytes(pool, byte_count);
         deltas.for_each(|delta| self.encoded.extend_from_slice(delta));
     }
 
-    fn reserve_bytes(&mut self, byte_count: usize) {
+    fn reserve_bytes(&mut self, pool: &mut BufferPool, byte_count: usize) {
         let required_bytes = self.encoded.len() + byte_count;
         if required_bytes <= self.encoded.capacity() {
             return;
@@ -61,13 +68,15 @@ impl PageDelta {
         // Spare capacity counts against `memory_limit`, so it does not double.
         let length = self.encoded.len();
         let grown_bytes = (length + length / 2).min(MERGE_THRESHOLD_BYTES);
-        let capacity = match length {
-            0 => byte_count,
-            _ => grown_bytes
-                .max(length + byte_count)
-                .next_multiple_of(GROWTH_BYTES),
-        };
-        self.encoded.reserve_exact(capacity - self.encoded.len());
+        if length + byte_count > self.encoded.capacity() {
+            let mut grown = pool.take_buffer(grown_bytes.max(length + byte_count));
+            grown.extend_from_slice(&self.encoded);
+            pool.return_buffer(std::mem::replace(&mut self.encoded, grown));
+        }
+    }
+
+    pub(super) fn into_buffer(self) -> Vec<u8> {
+        self.encoded
     }
 
     /// Returns the encoded delta.

@@ -60,11 +60,12 @@ impl Layer {
             }
             // A bulk load of whole pages is copied only once.
             if data.len() > PAGE_SIZE / 2 && self.buffer_bytes == 0 {
-                return self
-                    .update_page(page_number, end_lsn, |delta| delta.push_patch(offset, data));
+                return self.update_page(page_number, end_lsn, |delta| {
+                    delta.push_pooled_patch(pool, offset, data)
+                });
             }
             self.close_buffer();
-            self.last_buffer.entries = pool.take_buffer(entry_bytes, self.buffer_bytes);
+            self.last_buffer.entries = pool.take_next_buffer(entry_bytes, self.buffer_bytes);
             self.buffer_bytes += self.last_buffer.entries.capacity();
         }
         let (buffer, (index, mask)) = (&mut self.last_buffer, locate_page_bit(page_number));
@@ -111,15 +112,22 @@ impl Layer {
         }
     }
 
-    /// Frees the sorted pages that end at or below `lsn`.
-    pub(super) fn discard_pages(&mut self, lsn: Lsn) {
-        for (_, (delta, _)) in self.pages.extract_if(.., |_, (_, end_lsn)| *end_lsn <= lsn) {
+    /// Returns to `pool` the sorted pages and the buffers that end at or below `lsn`.
+    pub(super) fn discard_changes(&mut self, pool: &mut BufferPool, lsn: Lsn) {
+        // Building the rest anew is cheaper than removing most entries.
+        let pages = std::mem::take(&mut self.pages).into_iter();
+        self.pages = BTreeMap::from_iter(pages.filter_map(|(number, (delta, end_lsn))| {
+            if end_lsn > lsn {
+                return Some((number, (delta, end_lsn)));
+            }
             self.page_bytes -= PAGE_OVERHEAD_BYTES + delta.get_allocated_bytes();
-        }
+            pool.return_buffer(delta.into_buffer());
+            None
+        }));
+        self.discard_buffers(pool, lsn);
     }
 
-    /// Returns to `pool` the buffers that end at or below `lsn`.
-    pub(super) fn discard_buffers(&mut self, pool: &mut BufferPool, lsn: Lsn) {
+    fn discard_buffers(&mut self, pool: &mut BufferPool, lsn: Lsn) {
         for buffer in self.full_buffers.extract_if(.., |buffer| buffer.lsn <= lsn) {
             pool.return_buffer(buffer.entries);
         }
@@ -152,7 +160,9 @@ impl Layer {
         for page_patches in patches.chunk_by(|left, right| left.0 == right.0) {
             let deltas = page_patches.iter().map(|(_, patch, _)| *patch);
             let (page_number, _, end_lsn) = page_patches[page_patches.len() - 1];
-            self.update_page(page_number, end_lsn, |delta| delta.append_deltas(deltas));
+            self.update_page(page_number, end_lsn, |delta| {
+                delta.append_deltas(pool, deltas)
+            });
         }
         self.full_buffers = buffers;
         self.discard_buffers(pool, Lsn(u64::MAX));

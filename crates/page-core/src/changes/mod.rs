@@ -27,13 +27,7 @@ impl PageChanges {
     /// Overwrites the bytes from `offset` of a page. The record ends at or below `end_lsn`, which
     /// never decreases.
     pub fn push_patch(&mut self, page_number: u32, offset: u16, data: &[u8], end_lsn: Lsn) {
-        self.push_pooled_patch(
-            &mut BufferPool::default(),
-            page_number,
-            offset,
-            data,
-            end_lsn,
-        );
+        self.push_pooled_patch(&mut BufferPool::new(0), page_number, offset, data, end_lsn);
     }
 
     pub(super) fn push_pooled_patch(
@@ -111,8 +105,7 @@ impl PageChanges {
                 return false;
             }
             let layer = Arc::make_mut(layer);
-            layer.discard_pages(lsn);
-            layer.discard_buffers(pool, lsn);
+            layer.discard_changes(pool, lsn);
             layer.get_memory_bytes() > 0
         });
         self.frozen_bytes = self
@@ -126,7 +119,7 @@ impl PageChanges {
     pub(super) fn recycle_buffers(&mut self, pool: &mut BufferPool, lsn: Lsn) {
         for (end_lsn, layer) in &mut self.frozen {
             if let Some(layer) = Arc::get_mut(layer).filter(|_| *end_lsn <= lsn) {
-                layer.discard_buffers(pool, lsn);
+                layer.discard_changes(pool, lsn);
             }
         }
     }

@@ -1,9 +1,9 @@
-//! The buffers that hold patches in log order.
+//! The buffers that hold patches.
 
 pub(crate) const MIN_BUFFER_BYTES: usize = 1 << 10;
 
-/// A timeline's buffers grow with its changes, so that a quiet one wastes little memory and a busy one
-/// rarely needs the next.
+/// A timeline's buffers in log order grow with its changes, so that a quiet one wastes little memory and
+/// a busy one rarely needs the next.
 const BUFFER_SIZES: [usize; 3] = [MIN_BUFFER_BYTES, 4 << 10, 16 << 10];
 
 /// A buffer is at most this fraction of the timeline's earlier ones, unless its first patch needs more.
@@ -13,13 +13,32 @@ const GROWTH_DIVISOR: usize = 4;
 const MIN_UNSORTED_BYTES: usize = 64 << 10;
 const MAX_UNSORTED_BYTES: usize = 1 << 20;
 
-/// Empty buffers. Freeing thousands at each checkpoint would fragment the event loop's heap, which
-/// slows all of its allocations: see `journal/page-server-cost.md`.
-#[derive(Debug, Default)]
+/// Each size class has this beyond a round number, so that a whole page fits one with its header.
+const HEADER_BYTES: usize = 8;
+
+/// Four classes for each power of two, from 32 bytes to 28 KiB.
+const CLASS_COUNT: usize = 40;
+
+fn get_class_bytes(index: usize) -> usize {
+    ((4 + index % 4) << (3 + index / 4)) + HEADER_BYTES
+}
+
+/// Returns the index of the smallest class with `byte_count`, which may be [`CLASS_COUNT`] or more.
+fn find_class_index(byte_count: usize) -> usize {
+    let last_offset = byte_count.saturating_sub(HEADER_BYTES).max(32) - 1;
+    let shift = last_offset.ilog2() as usize - 2;
+    4 * shift + (last_offset >> shift) - 15
+}
+
+/// Empty buffers in size classes. Freeing thousands at each checkpoint would fragment the heap, which
+/// slows all of the event loop's allocations: see `journal/page-server-cost.md`.
+#[derive(Debug)]
 pub(crate) struct BufferPool {
-    /// By the index of their size.
-    buffers: [Vec<Vec<u8>>; BUFFER_SIZES.len()],
+    /// By the index of their class.
+    buffers: [Vec<Vec<u8>>; CLASS_COUNT],
     free_bytes: usize,
+    /// The class that last gave up a buffer for another one.
+    eviction_index: usize,
     /// How much of one timeline's changes may stay unsorted, if that is between the two limits.
     pub(crate) unsorted_bytes: usize,
 }
@@ -27,8 +46,10 @@ pub(crate) struct BufferPool {
 impl BufferPool {
     pub(crate) fn new(max_bytes: usize) -> Self {
         Self {
+            buffers: [const { Vec::new() }; _],
             free_bytes: max_bytes,
-            ..Self::default()
+            eviction_index: 0,
+            unsorted_bytes: 0,
         }
     }
 
@@ -37,32 +58,70 @@ impl BufferPool {
     }
 
     /// Returns the buffer that follows `previous_bytes` of a timeline's buffers, for a patch of `min_bytes`.
-    pub(super) fn take_buffer(&mut self, min_bytes: usize, previous_bytes: usize) -> Vec<u8> {
-        let max_bytes =
-            (previous_bytes / GROWTH_DIVISOR).max(min_bytes + min_bytes / GROWTH_DIVISOR);
-        let index = BUFFER_SIZES
-            .iter()
-            .rposition(|&size| size <= max_bytes)
-            .unwrap_or(0);
-        let size = BUFFER_SIZES[index];
-        match self.buffers[index].pop_if(|_| min_bytes <= size) {
-            Some(buffer) => {
-                self.free_bytes += size;
-                buffer
-            }
-            None => Vec::with_capacity(min_bytes.max(size)),
-        }
+    pub(super) fn take_next_buffer(&mut self, min_bytes: usize, previous_bytes: usize) -> Vec<u8> {
+        let max_bytes = previous_bytes / GROWTH_DIVISOR;
+        let size = BUFFER_SIZES.into_iter().rfind(|&size| size <= max_bytes);
+        self.take_buffer(min_bytes.max(size.unwrap_or(MIN_BUFFER_BYTES)))
     }
 
-    pub(super) fn return_buffer(&mut self, mut buffer: Vec<u8>) {
-        if let Some(index) = BUFFER_SIZES
-            .iter()
-            .position(|&size| size == buffer.capacity())
-            && let Some(free_bytes) = self.free_bytes.checked_sub(buffer.capacity())
+    /// Returns a buffer whose capacity is at most a quarter above `min_bytes`, unless that is tiny.
+    pub(crate) fn take_buffer(&mut self, min_bytes: usize) -> Vec<u8> {
+        let index = find_class_index(min_bytes);
+        self.pop_buffer(index).unwrap_or_else(|| {
+            // Otherwise the classes of an earlier load would fill the pool for good.
+            if self.free_bytes < get_class_bytes(CLASS_COUNT) {
+                self.eviction_index = (self.eviction_index + 1) % CLASS_COUNT;
+                self.pop_buffer(self.eviction_index);
+            }
+            Vec::with_capacity(get_class_bytes(index))
+        })
+    }
+
+    fn pop_buffer(&mut self, index: usize) -> Option<Vec<u8>> {
+        let buffer = self.buffers.get_mut(index)?.pop()?;
+        self.free_bytes += get_pooled_bytes(&buffer);
+        Some(buffer)
+    }
+
+    pub(crate) fn return_buffer(&mut self, mut buffer: Vec<u8>) {
+        let index = find_class_index(buffer.capacity());
+        if let Some(buffers) = self.buffers.get_mut(index)
+            && get_class_bytes(index) == buffer.capacity()
+            && let Some(free_bytes) = self.free_bytes.checked_sub(get_pooled_bytes(&buffer))
         {
             buffer.clear();
             self.free_bytes = free_bytes;
-            self.buffers[index].push(buffer);
+            buffers.push(buffer);
+        }
+    }
+}
+
+fn get_pooled_bytes(buffer: &Vec<u8>) -> usize {
+    buffer.capacity() + size_of_val(buffer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_size_gets_the_smallest_class_that_holds_it() {
+        for byte_count in 0..100_000 {
+            let expected = (0..).find(|&index| get_class_bytes(index) >= byte_count);
+            assert_eq!(Some(find_class_index(byte_count)), expected, "{byte_count}");
+        }
+    }
+
+    #[test]
+    fn full_pool_follows_a_change_of_sizes() {
+        let mut pool = BufferPool::new(1 << 20);
+        for byte_count in [1000, 5000] {
+            for _ in 0..200 {
+                let buffers = Vec::from_iter((0..1100).map(|_| pool.take_buffer(byte_count)));
+                (buffers.into_iter()).for_each(|buffer| pool.return_buffer(buffer));
+            }
+            let pooled_bytes = pool.buffers[find_class_index(byte_count)].len() * byte_count;
+            assert!((900_000..1 << 20).contains(&pooled_bytes), "{pooled_bytes}");
         }
     }
 }
