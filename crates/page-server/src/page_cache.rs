@@ -10,10 +10,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tokio::task::coop::consume_budget;
 use walbroker_core::Lsn;
 use walbroker_page_core::{Checkpoint, DeltaMerger, PAGE_SIZE, TimelineCheckpoint, has_page_image};
-use walbroker_remote_store::checkpoints::{PageContent, PageKey, ShardView};
+use walbroker_remote_store::checkpoints::{PageContent, PageKey, ShardView, TimeSlice};
 use walbroker_remote_store::{RemoteStore, StoreError};
 
 /// An estimate of an entry's slot, its share of the hash table and its allocations' headers.
@@ -159,13 +158,14 @@ impl PageCache {
     /// Raises the LSN of each entry that is current in `view` to the view's position, so that it stays
     /// current in a view that knows only the positions of runs.
     pub(crate) async fn advance_current_pages(&self, view: &ShardView) {
+        let mut slice = TimeSlice::default();
         for (page, content) in self.0.iter() {
             if let Some(lsn) = view.find_lsn(page.timeline)
                 && content.lsn >= view.find_page_lsn(page)
             {
                 self.insert_page(page, PageContent { lsn, ..content });
             }
-            consume_budget().await;
+            slice.yield_if_due().await;
         }
     }
 
@@ -187,10 +187,11 @@ impl PageCache {
     /// position of `changes`. A read may have inserted an old entry of a changed page at any time.
     async fn advance_unchanged_pages(&self, base: &ShardView, changes: &Checkpoint) {
         let mut timelines = BTreeMap::new();
+        let mut slice = TimeSlice::default();
         for TimelineCheckpoint { position, pages } in &changes.timelines {
             let page_numbers = Vec::from_iter(pages.list_deltas().iter().map(|entry| entry.0));
             timelines.insert(position.timeline, (position.lsn, page_numbers));
-            consume_budget().await;
+            slice.yield_if_due().await;
         }
         for (page, content) in self.0.iter() {
             if let Some(&(lsn, ref page_numbers)) = timelines.get(&page.timeline)
@@ -199,7 +200,7 @@ impl PageCache {
             {
                 self.insert_page(page, PageContent { lsn, ..content });
             }
-            consume_budget().await;
+            slice.yield_if_due().await;
         }
     }
 
@@ -207,6 +208,7 @@ impl PageCache {
     /// earlier content is only in the store is skipped.
     async fn apply_changes(&self, base: &ShardView, changes: &Checkpoint) {
         let mut builder = ContentBuilder::default();
+        let mut slice = TimeSlice::default();
         for timeline in &changes.timelines {
             let entries = timeline.pages.list_deltas();
             for page_entries in entries.chunk_by(|left, right| left.0 == right.0) {
@@ -228,7 +230,7 @@ impl PageCache {
                         );
                     }
                 }
-                consume_budget().await;
+                slice.yield_if_due().await;
             }
         }
     }

@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, watch};
-use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 use walbroker_page_core::CheckpointView;
 use walbroker_proto::v1::HotPage;
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{
-    PageBatch, PageContent, PageIterator, PageKey, ShardView,
+    PageBatch, PageContent, PageIterator, PageKey, ShardView, TimeSlice,
 };
 
 use crate::page_cache::ContentBuilder;
@@ -117,13 +116,14 @@ async fn prefetch_pages(
         return Ok(());
     }
     let mut repeated = Vec::new();
+    let mut slice = TimeSlice::default();
     for page in pages {
         match cache.peek_page(page) {
             // The entry marks the page, so that its next change fetches it.
             None => cache.insert_page(page, PageContent::default()),
             Some(_) => repeated.push(page),
         }
-        consume_budget().await;
+        slice.yield_if_due().await;
     }
     // Otherwise the lowest pages would always use up `remaining_bytes`.
     let start = (0..repeated.len()).choose(&mut rand::rng()).unwrap_or(0);
@@ -144,6 +144,7 @@ async fn fetch_batch(
     max_bytes: usize,
 ) -> Result<usize, StoreError> {
     let mut batch = PageBatch::new(view.clone());
+    let mut slice = TimeSlice::default();
     while !batch.is_full()
         && batch.get_request_bytes() < max_bytes
         && let Some(page) = pages.next()
@@ -152,7 +153,7 @@ async fn fetch_batch(
         if cached.lsn < view.find_page_lsn(page) {
             batch.add_page(page, cached);
         }
-        consume_budget().await;
+        slice.yield_if_due().await;
     }
     if batch.is_empty() {
         return Ok(0);
@@ -167,7 +168,7 @@ async fn fetch_batch(
         shared
             .page_cache
             .insert_page(page, builder.build_content(lsn, &deltas));
-        consume_budget().await;
+        slice.yield_if_due().await;
     }
     shared.metrics.prefetched_bytes.inc_by(byte_count as u64);
     Ok(byte_count)

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use tokio::task::coop::consume_budget;
 use walbroker_page_core::{CheckpointView, PAGE_SIZE, ReplayPosition, has_page_image};
 
 use super::batch::PageBatch;
@@ -10,6 +9,7 @@ use super::block::PageKey;
 use super::page_cursor::PageCursor;
 use super::run::Run;
 use super::run_writer::RunWriter;
+use super::time_slice::TimeSlice;
 use super::view::ShardView;
 use super::writer::CheckpointError;
 
@@ -34,6 +34,7 @@ impl RunWriter {
         let timelines = Vec::from_iter(positions.iter().map(|position| position.timeline));
         let mut pages = PageCursor::new(inputs);
         let mut next_page = pages.read_next_page(&self.objects).await?;
+        let mut slice = TimeSlice::default();
         loop {
             let (mut batch, latest) = (PageBatch::new(inputs.clone()), get_latest());
             let is_last_input = |run: &Arc<Run>| {
@@ -48,7 +49,7 @@ impl RunWriter {
                 .nth(1)
                 .expect("the inputs stay in the view");
             while let Some(page) = next_page.filter(|_| !batch.is_full()) {
-                consume_budget().await;
+                slice.yield_if_due().await;
                 next_page = pages.read_next_page(&self.objects).await?;
                 if timelines.binary_search(&page.timeline).is_err() || has_image(later_runs, page) {
                     continue;
@@ -75,9 +76,10 @@ impl RunWriter {
             let objects = self.objects.clone();
             let part = async move {
                 let batch = objects.fetch_with_retries(batch).await?;
+                let mut slice = TimeSlice::default();
                 for (page, lsn, deltas) in batch.iter_pages() {
                     part.builder.add_page(page, lsn, &deltas);
-                    consume_budget().await;
+                    slice.yield_if_due().await;
                 }
                 Ok(part)
             };

@@ -19,6 +19,7 @@ mod run;
 mod run_writer;
 #[cfg(test)]
 mod tests;
+mod time_slice;
 mod timeline_table;
 mod transfer_window;
 mod view;
@@ -29,5 +30,6 @@ pub use block::PageKey;
 pub use list_budget::PageListBudget;
 pub use manifest::Claimant;
 pub use run_writer::{TransferBudget, WriteContext};
+pub use time_slice::TimeSlice;
 pub use view::{PageIterator, ShardView};
 pub use writer::{CheckpointError, Compaction, ShardWriter};

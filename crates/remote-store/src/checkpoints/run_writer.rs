@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use itertools::{EitherOrBoth, Itertools};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::coop::consume_budget;
 use tokio::task::{JoinError, JoinSet};
 use walbroker_catalog::Catalog;
 use walbroker_core::{FormatLevel, ShardId, TimelineId};
@@ -22,6 +21,7 @@ use super::part::{PART_BYTES, PartBuilder, PartIndex};
 use super::run::{
     COMPLETE_INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, SPARSE_INDEX_ENVELOPE,
 };
+use super::time_slice::TimeSlice;
 use super::timeline_table::{TimelineEntry, TimelineTable};
 use super::transfer_window::TransferWindow;
 use super::view::ShardView;
@@ -208,6 +208,7 @@ impl RunWriter {
             self.start_part(remaining_bytes.min(PART_BYTES), 0).await?,
             0,
         );
+        let mut slice = TimeSlice::default();
         for timeline in timelines {
             let entries = timeline.pages.list_deltas();
             for page_entries in entries.chunk_by(|left, right| left.0 == right.0) {
@@ -227,7 +228,7 @@ impl RunWriter {
                 part_bytes += page_bytes;
                 part.builder.add_page(page, timeline.position.lsn, &deltas);
                 // Page reads and probes share the runtime.
-                consume_budget().await;
+                slice.yield_if_due().await;
             }
         }
         let changed = timelines.iter().map(|timeline| timeline.position.clone());
