@@ -12,6 +12,11 @@ const PATCH_HEADER_BYTES: usize = 4;
 /// A delta of this size is merged instead of grown, which bounds a hot page's memory and read time.
 const MERGE_THRESHOLD_BYTES: usize = PAGE_SIZE + PAGE_SIZE / 4;
 
+/// Encoded deltas of one page, oldest first.
+pub trait Deltas<'a>: DoubleEndedIterator<Item = &'a [u8]> + Clone {}
+
+impl<'a, T: DoubleEndedIterator<Item = &'a [u8]> + Clone> Deltas<'a> for T {}
+
 /// The updates of one page since a checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PageDelta {
@@ -37,11 +42,7 @@ impl PageDelta {
     }
 
     /// Adds encoded `deltas`, oldest first.
-    pub(super) fn append_deltas<'a>(
-        &mut self,
-        pool: &mut BufferPool,
-        deltas: impl Iterator<Item = &'a [u8]> + Clone,
-    ) {
+    pub(super) fn append_deltas<'a>(&mut self, pool: &mut BufferPool, deltas: impl Deltas<'a>) {
         let byte_count = deltas.clone().map(<[u8]>::len).sum();
         if byte_count > MERGE_THRESHOLD_BYTES {
             let mut merger = DeltaMerger::default();
@@ -109,26 +110,50 @@ impl Default for DeltaMerger {
 impl DeltaMerger {
     /// Adds a delta that is newer than those added before.
     pub fn add_delta(&mut self, mut delta: &[u8]) {
-        while let Some((mut start, data)) = take_patch(&mut delta) {
-            let end = start + data.len();
-            self.page[start..end].copy_from_slice(data);
-            while start < end {
-                let bit_count = (64 - start % 64).min(end - start);
-                self.coverage[start / 64] |= u64::MAX >> (64 - bit_count) << (start % 64);
-                start += bit_count;
+        while let Some((start, data)) = take_patch(&mut delta) {
+            let Some(last) = data.len().checked_sub(1).map(|index| start + index) else {
+                continue;
+            };
+            self.page[start..=last].copy_from_slice(data);
+            let (first_mask, last_mask) = (u64::MAX << (start % 64), u64::MAX >> (63 - last % 64));
+            match &mut self.coverage[start / 64..=last / 64] {
+                [first_word, words @ .., last_word] => {
+                    *first_word |= first_mask;
+                    words.fill(u64::MAX);
+                    *last_word |= last_mask;
+                }
+                words => words[0] |= first_mask & last_mask,
             }
         }
     }
 
     /// Appends to `output` the combination of `deltas`, oldest first. See [`Self::finish_delta`].
-    pub fn merge_deltas(&mut self, deltas: &[&[u8]], is_base: bool, output: &mut Vec<u8>) {
-        if let Some(last) = deltas.last()
-            && last.len() == PATCH_HEADER_BYTES + PAGE_SIZE
-            && has_page_image(last)
-        {
-            return output.extend_from_slice(last);
+    pub fn merge_deltas<'a>(
+        &mut self,
+        deltas: impl Deltas<'a>,
+        is_base: bool,
+        output: &mut Vec<u8>,
+    ) {
+        let deltas = deltas.filter(|delta| !delta.is_empty());
+        let is_image =
+            |delta: &[u8]| delta.len() == PATCH_HEADER_BYTES + PAGE_SIZE && has_page_image(delta);
+        if let Some(later_count) = deltas.clone().rev().position(is_image) {
+            let mut deltas = deltas.clone().skip(deltas.count() - later_count - 1);
+            output.extend(deltas.next().expect("the image was found"));
+            let page = output
+                .last_chunk_mut()
+                .expect("the image ends with its page");
+            return deltas.for_each(|delta| apply_delta(delta, page));
         }
-        deltas.iter().for_each(|delta| self.add_delta(delta));
+        // One patch overwrites nothing.
+        let mut later = deltas.clone();
+        if let (Some(first), None) = (later.next(), later.next())
+            && take_patch(&mut { first })
+                .is_some_and(|(_, data)| PATCH_HEADER_BYTES + data.len() == first.len())
+        {
+            return output.extend_from_slice(first);
+        }
+        deltas.for_each(|delta| self.add_delta(delta));
         self.finish_delta(is_base, output);
     }
 
@@ -218,6 +243,24 @@ mod tests {
 
     proptest! {
         #![proptest_config(create_proptest_config())]
+
+        #[test]
+        fn merged_deltas_give_the_same_page(
+            patches in vec((0..PAGE_SIZE, prop_oneof![Just(0), Just(PAGE_SIZE), 0..200usize, 0..PAGE_SIZE]), 0..6),
+            is_base: bool,
+        ) {
+            let mut expected = [u8::from(!is_base); PAGE_SIZE];
+            let (mut actual, mut merged, mut deltas) = (expected, vec![7], Vec::new());
+            for ((offset, length), value) in patches.into_iter().zip(2..) {
+                let (offset, mut delta) = (offset.min(PAGE_SIZE - length), Vec::new());
+                expected[offset..][..length].fill(value);
+                write_patch(&mut delta, offset, &vec![value; length]);
+                deltas.extend([delta, Vec::new()]);
+            }
+            DeltaMerger::default().merge_deltas(deltas.iter().map(Vec::as_slice), is_base, &mut merged);
+            apply_delta(&merged[1..], &mut actual);
+            prop_assert!(merged[0] == 7 && is_valid_delta(&merged[1..]) && actual == expected);
+        }
 
         #[test]
         fn merging_preserves_the_page(

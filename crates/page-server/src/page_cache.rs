@@ -5,13 +5,15 @@
 //! none, and a lost or reordered update costs only a store request.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use walbroker_core::Lsn;
-use walbroker_page_core::{Checkpoint, DeltaMerger, PAGE_SIZE, TimelineCheckpoint, has_page_image};
+use walbroker_core::{Lsn, ShardId};
+use walbroker_page_core::{
+    Checkpoint, CheckpointView, DeltaMerger, Deltas, PAGE_SIZE, TimelineCheckpoint, has_page_image,
+};
 use walbroker_remote_store::checkpoints::{PageContent, PageKey, ShardView, TimeSlice};
 use walbroker_remote_store::{RemoteStore, StoreError};
 
@@ -38,15 +40,20 @@ pub(crate) struct ContentBuilder {
 }
 
 impl ContentBuilder {
-    pub(crate) fn build_content(&mut self, lsn: Lsn, deltas: &[&[u8]]) -> PageContent {
+    pub(crate) fn build_content<'a>(&mut self, lsn: Lsn, deltas: impl Deltas<'a>) -> PageContent {
         self.buffer.clear();
         self.merger.merge_deltas(deltas, true, &mut self.buffer);
-        let delta = Bytes::copy_from_slice(&self.buffer);
+        let delta = self.buffer[..].into();
         PageContent { lsn, delta }
     }
 }
 
-pub(crate) struct PageCache(Cache<PageKey, PageContent, PageWeighter>, Mutex<CacheSizes>);
+pub(crate) struct PageCache {
+    pages: Cache<PageKey, PageContent, PageWeighter>,
+    sizes: Mutex<CacheSizes>,
+    /// For each shard, the last two manifests between which replay has supplied every changed page.
+    updated_manifests: Mutex<BTreeMap<ShardId, RangeInclusive<u64>>>,
+}
 
 struct CacheSizes {
     /// `cache_size`, which pages and indexes share.
@@ -64,10 +71,12 @@ impl IndexReservation<'_> {
     pub(crate) fn set_size(&mut self, byte_count: u64) {
         let old_bytes = std::mem::replace(&mut self.byte_count, byte_count);
         if old_bytes != byte_count {
-            let mut sizes = self.cache.1.lock();
+            let mut sizes = self.cache.sizes.lock();
             sizes.index_bytes = sizes.index_bytes - old_bytes + byte_count;
             let page_bytes = sizes.total_bytes.saturating_sub(sizes.index_bytes);
-            (self.cache.0).set_capacity(page_bytes.max(sizes.total_bytes / MIN_CAPACITY_DIVISOR));
+            self.cache
+                .pages
+                .set_capacity(page_bytes.max(sizes.total_bytes / MIN_CAPACITY_DIVISOR));
         }
     }
 }
@@ -81,18 +90,19 @@ impl Drop for IndexReservation<'_> {
 impl PageCache {
     pub(crate) fn new(byte_count: u64) -> Self {
         let estimated_page_count = (byte_count / PAGE_SIZE as u64).clamp(1, 1 << 24) as usize;
-        Self(
-            Cache::with_weighter(estimated_page_count, byte_count, PageWeighter),
-            Mutex::new(CacheSizes {
+        Self {
+            pages: Cache::with_weighter(estimated_page_count, byte_count, PageWeighter),
+            sizes: Mutex::new(CacheSizes {
                 total_bytes: byte_count,
                 index_bytes: 0,
             }),
-        )
+            updated_manifests: Mutex::default(),
+        }
     }
 
     /// Limits the page lists of the runs in `store` to the memory that this cache can give up.
     pub(crate) fn limit_indexes(&self, store: &RemoteStore) {
-        let total_bytes = self.1.lock().total_bytes;
+        let total_bytes = self.sizes.lock().total_bytes;
         (store.get_page_list_budget()).set_limit(total_bytes - total_bytes / MIN_CAPACITY_DIVISOR);
     }
 
@@ -104,21 +114,21 @@ impl PageCache {
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.0.weight() as usize
+        self.pages.weight() as usize
     }
 
     /// Returns whether new entries are unlikely to evict others.
     pub(crate) fn has_free_space(&self) -> bool {
-        self.0.weight() < self.0.capacity() / 4 * 3
+        self.pages.weight() < self.pages.capacity() / 4 * 3
     }
 
     /// Returns the entry of `page`, and protects it from eviction.
     pub(crate) fn get_page(&self, page: PageKey) -> Option<PageContent> {
-        self.0.get(&page)
+        self.pages.get(&page)
     }
 
     pub(crate) fn peek_page(&self, page: PageKey) -> Option<PageContent> {
-        self.0.peek(&page)
+        self.pages.peek(&page)
     }
 
     /// Adds an entry, unless a newer one exists.
@@ -127,12 +137,12 @@ impl PageCache {
             .peek_page(page)
             .is_none_or(|cached| cached.lsn < content.lsn)
         {
-            self.0.insert(page, content);
+            self.pages.insert(page, content);
         }
     }
 
     pub(crate) fn remove_page(&self, page: PageKey) {
-        self.0.remove(&page);
+        self.pages.remove(&page);
     }
 
     /// Returns `page` at `min_lsn` or later. Concurrent misses of one page share one `fetch`.
@@ -143,9 +153,9 @@ impl PageCache {
         fetch: impl Future<Output = Result<PageContent, StoreError>>,
     ) -> Result<PageContent, StoreError> {
         loop {
-            match self.0.get_value_or_guard_async(&page).await {
+            match self.pages.get_value_or_guard_async(&page).await {
                 Ok(content) if content.lsn >= min_lsn => return Ok(content),
-                Ok(_) => _ = self.0.remove_if(&page, |content| content.lsn < min_lsn),
+                Ok(_) => _ = self.pages.remove_if(&page, |content| content.lsn < min_lsn),
                 Err(guard) => {
                     return fetch
                         .await
@@ -159,7 +169,7 @@ impl PageCache {
     /// current in a view that knows only the positions of runs.
     pub(crate) async fn advance_current_pages(&self, view: &ShardView) {
         let mut slice = TimeSlice::default();
-        for (page, content) in self.0.iter() {
+        for (page, content) in self.pages.iter() {
             if let Some(lsn) = view.find_lsn(page.timeline)
                 && content.lsn >= view.find_page_lsn(page)
             {
@@ -177,10 +187,23 @@ impl PageCache {
         changes: &Checkpoint,
         view: &ShardView,
     ) {
-        self.apply_changes(base, changes).await;
+        if self.apply_changes(base, changes).await && view.is_covered_by(base, changes) {
+            let numbers = base.get_manifest_number()..=view.get_manifest_number();
+            (self.updated_manifests.lock()).insert(view.get_shard(), numbers);
+        }
         if view.has_new_unlisted_run(base) {
             self.advance_unchanged_pages(base, changes).await;
         }
+    }
+
+    /// Returns whether [`Self::prepare_view`] has cached every page that differs between the two views, so
+    /// that a prefetch would find nothing to do. It answers so once.
+    pub(crate) fn take_complete_update(&self, previous: &ShardView, view: &ShardView) -> bool {
+        let numbers = self.updated_manifests.lock().remove(&view.get_shard());
+        numbers.is_some_and(|numbers| {
+            numbers.contains(&previous.get_manifest_number())
+                && numbers.contains(&view.get_manifest_number())
+        })
     }
 
     /// Raises the LSN of each entry that is current in `base`, and whose page is not in `changes`, to the
@@ -193,7 +216,7 @@ impl PageCache {
             timelines.insert(position.timeline, (position.lsn, page_numbers));
             slice.yield_if_due().await;
         }
-        for (page, content) in self.0.iter() {
+        for (page, content) in self.pages.iter() {
             if let Some(&(lsn, ref page_numbers)) = timelines.get(&page.timeline)
                 && page_numbers.binary_search(&page.page_number).is_err()
                 && content.lsn >= base.find_page_lsn(page)
@@ -205,34 +228,30 @@ impl PageCache {
     }
 
     /// Updates the entries of the pages in `changes`, which has all changes since `base`. A page whose
-    /// earlier content is only in the store is skipped.
-    async fn apply_changes(&self, base: &ShardView, changes: &Checkpoint) {
-        let mut builder = ContentBuilder::default();
-        let mut slice = TimeSlice::default();
-        for timeline in &changes.timelines {
-            let entries = timeline.pages.list_deltas();
+    /// earlier content is only in the store is skipped. Returns whether none was.
+    async fn apply_changes(&self, base: &ShardView, changes: &Checkpoint) -> bool {
+        let (mut builder, mut slice) = (ContentBuilder::default(), TimeSlice::default());
+        let mut is_complete = true;
+        for TimelineCheckpoint { position, pages } in &changes.timelines {
+            let (timeline, entries) = (position.timeline, pages.list_deltas());
             for page_entries in entries.chunk_by(|left, right| left.0 == right.0) {
                 let page = PageKey {
-                    timeline: timeline.position.timeline,
+                    timeline,
                     page_number: page_entries[0].0,
                 };
                 let cached = self.get_page(page).unwrap_or_default();
-                let mut deltas = vec![&cached.delta[..]];
-                deltas.extend(page_entries.iter().map(|(_, delta)| delta));
-                if deltas[1..].iter().any(|delta| has_page_image(delta))
-                    || cached.lsn >= base.find_page_lsn(page)
-                {
-                    // Older changes on top of a newer page would give a page that never existed.
-                    if cached.lsn < timeline.position.lsn {
-                        self.insert_page(
-                            page,
-                            builder.build_content(timeline.position.lsn, &deltas),
-                        );
-                    }
+                let deltas = page_entries.iter().map(|(_, delta)| *delta);
+                if !deltas.clone().any(has_page_image) && cached.lsn < base.find_page_lsn(page) {
+                    is_complete = false;
+                // Older changes on top of a newer page would give a page that never existed.
+                } else if cached.lsn < position.lsn {
+                    let deltas = std::iter::once(&cached.delta[..]).chain(deltas);
+                    self.insert_page(page, builder.build_content(position.lsn, deltas));
                 }
                 slice.yield_if_due().await;
             }
         }
+        is_complete
     }
 }
 
@@ -330,7 +349,7 @@ mod tests {
         reservation.set_size(index_bytes);
         let page_bytes = cache.get_memory_bytes() as u64;
         drop(reservation);
-        assert!(cache.0.capacity() >= cache_bytes);
+        assert!(cache.pages.capacity() >= cache_bytes);
         (page_bytes, index_bytes)
     }
 
@@ -364,7 +383,10 @@ mod tests {
             page_number,
         });
         for page in pages {
-            cache.insert_page(page, ContentBuilder::default().build_content(Lsn(1), &[]));
+            cache.insert_page(
+                page,
+                ContentBuilder::default().build_content(Lsn(1), std::iter::empty()),
+            );
         }
         let merged = writer.compact_runs(false).await.unwrap().unwrap().view;
         let is_current = |page| cache.get_page(page).unwrap().lsn >= merged.find_page_lsn(page);
@@ -394,7 +416,7 @@ mod tests {
             page_number,
         });
         let insert_page = |index: usize, lsn| {
-            let content = ContentBuilder::default().build_content(Lsn(lsn), &[]);
+            let content = ContentBuilder::default().build_content(Lsn(lsn), std::iter::empty());
             cache.insert_page(pages[index], content);
         };
         let is_current = |page| cache.get_page(page).unwrap().lsn >= view.find_page_lsn(page);
@@ -431,6 +453,30 @@ mod tests {
             cache.get_page(page).unwrap().lsn < view.find_page_lsn(page),
             "known issue no longer shows: a lagging follower's page stays current; remove it from docs/known-issues.md and invert this test"
         );
+    }
+
+    #[tokio::test]
+    async fn update_is_complete_only_with_every_changed_page() {
+        let directory = tempfile::tempdir().unwrap();
+        let (writer, empty) = claim_shard(&directory, &PageCache::new(1 << 20)).await;
+        let mut views = vec![empty];
+        for lsns in [0..2, 2..4] {
+            let changes = create_changes(lsns);
+            let commit = writer.write_checkpoint(&changes, CatalogVersion(1)).await;
+            views.push(commit.unwrap());
+        }
+        // The replayed LSNs, the indexes of the base and of the last prefetched view, and the result.
+        for (lsns, base, previous, expected) in [
+            (0..4, 0, 0, true),
+            (0..5, 0, 1, true),
+            (0..3, 0, 0, false),
+            (2..4, 1, 1, false),
+        ] {
+            let (cache, changes) = (PageCache::new(1 << 20), create_changes(lsns));
+            cache.prepare_view(&views[base], &changes, &views[2]).await;
+            let is_complete = cache.take_complete_update(&views[previous], &views[2]);
+            assert_eq!(is_complete, expected);
+        }
     }
 
     #[tokio::test]

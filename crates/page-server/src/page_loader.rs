@@ -92,7 +92,7 @@ impl PageLoader {
             let mut builder = ContentBuilder::default();
             let mut pages = batch
                 .iter_pages()
-                .map(|(page, lsn, deltas)| (page, builder.build_content(lsn, &deltas)));
+                .map(|(page, lsn, deltas)| (page, builder.build_content(lsn, deltas.into_iter())));
             let (_, requested) = pages.next().expect("the batch has a page");
             pages.for_each(|(page, content)| shared.page_cache.insert_page(page, content));
             Ok(requested)

@@ -101,11 +101,11 @@ async fn prefetch_pages(
     previous: &ShardView,
     view: &ShardView,
 ) -> Result<(), StoreError> {
+    let cache = &shared.page_cache;
     // A claim or a compaction changes no page, but the latter lists them all.
-    if view.has_same_positions(previous) {
+    if cache.take_complete_update(previous, view) || view.has_same_positions(previous) {
         return Ok(());
     }
-    let cache = &shared.page_cache;
     let mut pages = view.iter_changed_pages(previous);
     while cache.has_free_space() {
         if fetch_batch(shared, view, &mut pages, usize::MAX).await? == 0 {
@@ -167,7 +167,7 @@ async fn fetch_batch(
     for (page, lsn, deltas) in batch.iter_pages() {
         shared
             .page_cache
-            .insert_page(page, builder.build_content(lsn, &deltas));
+            .insert_page(page, builder.build_content(lsn, deltas.into_iter()));
         slice.yield_if_due().await;
     }
     shared.metrics.prefetched_bytes.inc_by(byte_count as u64);

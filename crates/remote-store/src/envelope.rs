@@ -22,8 +22,7 @@ impl Envelope {
 
     pub(crate) fn append_value(self, value: &impl Serialize, output: &mut Vec<u8>) {
         self.append_body(output, |output| {
-            *output = postcard::to_extend(value, std::mem::take(output))
-                .expect("stored types are serializable");
+            postcard::to_io(value, output).expect("stored types are serializable");
         });
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use walbroker_core::Lsn;
 
@@ -21,7 +21,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 32;
 #[derive(Clone, Debug, Default)]
 pub struct PageContent {
     pub lsn: Lsn,
-    pub delta: Bytes,
+    pub delta: Arc<[u8]>,
 }
 
 /// Pages that are read together. Adding them in ascending order gives the fewest requests.

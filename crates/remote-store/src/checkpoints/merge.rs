@@ -78,7 +78,7 @@ impl RunWriter {
                 let batch = objects.fetch_with_retries(batch).await?;
                 let mut slice = TimeSlice::default();
                 for (page, lsn, deltas) in batch.iter_pages() {
-                    part.builder.add_page(page, lsn, &deltas);
+                    part.builder.add_page(page, lsn, deltas.into_iter());
                     slice.yield_if_due().await;
                 }
                 Ok(part)

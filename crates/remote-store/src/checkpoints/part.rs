@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use serde::{Serialize, Serializer};
 use walbroker_core::{Lsn, TimelineId};
-use walbroker_page_core::{DeltaMerger, has_page_image};
+use walbroker_page_core::{DeltaMerger, Deltas, has_page_image};
 
 use super::block::{BLOCK_ENVELOPE, PageKey};
 use super::page_list::{MAX_CHUNK_PAGE_COUNT, PageChunk};
@@ -23,6 +23,15 @@ pub(super) struct PartIndex {
     pub(super) blocks: Vec<BlockEntry>,
     /// Each chunk with the size of its pages.
     pub(super) pages: Vec<(TimelineId, PageChunk, u64)>,
+}
+
+/// Unlike a slice, it is serialized with one copy.
+struct ByteString<'a>(&'a [u8]);
+
+impl Serialize for ByteString<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
 }
 
 pub(super) struct PartBuilder {
@@ -59,7 +68,7 @@ impl PartBuilder {
     }
 
     /// Adds a page above all added ones, from its `deltas`, oldest first. See [`PageVersion::lsn`].
-    pub(super) fn add_page(&mut self, page: PageKey, lsn: Lsn, deltas: &[&[u8]]) {
+    pub(super) fn add_page<'a>(&mut self, page: PageKey, lsn: Lsn, deltas: impl Deltas<'a>) {
         let start = self.block_deltas.len();
         self.merger
             .merge_deltas(deltas, self.is_base, &mut self.block_deltas);
@@ -102,12 +111,8 @@ impl PartBuilder {
         else {
             return;
         };
-        // Unlike a slice, `Bytes` is serialized with one copy.
-        let deltas = Bytes::from(std::mem::take(&mut self.block_deltas));
-        let entries = self
-            .block_pages
-            .drain(..)
-            .map(|(page, range)| (page, deltas.slice(range)));
+        let entries = (self.block_pages.drain(..))
+            .map(|(page, range)| (page, ByteString(&self.block_deltas[range])));
         let start = self.data.len() as u64;
         BLOCK_ENVELOPE.append_value(&Vec::from_iter(entries), &mut self.data);
         self.index.blocks.push(BlockEntry {
@@ -117,7 +122,6 @@ impl PartBuilder {
             part: self.index.number,
             range: start..self.data.len() as u64,
         });
-        self.block_deltas = deltas.into();
         self.block_deltas.clear();
     }
 }

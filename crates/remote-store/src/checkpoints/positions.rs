@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 use walbroker_core::{CatalogVersion, Lsn, TimelineId};
-use walbroker_page_core::{CheckpointView, ReplayPosition};
+use walbroker_page_core::{Checkpoint, CheckpointView, ReplayPosition};
 
 use super::run::Run;
 use super::view::ShardView;
@@ -73,6 +73,21 @@ impl ShardView {
     /// Returns whether `other` has the same timelines at the same LSNs, as after a claim or a merge.
     pub fn has_same_positions(&self, other: &Self) -> bool {
         self.iter_position_changes(other).next().is_none()
+    }
+
+    /// Returns whether `changes`, which start at `base`, reach every position of this view.
+    pub fn is_covered_by(&self, base: &Self, changes: &Checkpoint) -> bool {
+        let positions = changes.timelines.iter().map(|entry| &entry.position);
+        let pairs = (self.iter_position_changes(base))
+            .merge_join_by(positions, |change, it| change.timeline.cmp(&it.timeline));
+        pairs
+            .map(EitherOrBoth::left_and_right)
+            .all(|(change, position)| {
+                change.is_none_or(|change| {
+                    change.new_lsn.is_none()
+                        || (change.old_lsn..=position.map(|it| it.lsn)).contains(&change.new_lsn)
+                })
+            })
     }
 
     /// Returns the bytes of log that this view covers beyond `previous`, in the timelines of both.

@@ -216,9 +216,9 @@ impl RunWriter {
                     timeline: timeline.position.timeline,
                     page_number: page_entries[0].0,
                 };
-                let deltas = Vec::from_iter(page_entries.iter().map(|(_, delta)| *delta));
-                let page_bytes = 2 * size_of::<PageKey>()
-                    + deltas.iter().map(|delta| delta.len()).sum::<usize>();
+                let deltas = page_entries.iter().map(|(_, delta)| *delta);
+                let page_bytes =
+                    2 * size_of::<PageKey>() + deltas.clone().map(<[u8]>::len).sum::<usize>();
                 if part_bytes + page_bytes > PART_BYTES {
                     self.upload_part(std::future::ready(Ok(part)));
                     remaining_bytes =
@@ -226,7 +226,7 @@ impl RunWriter {
                     part = self.start_part(remaining_bytes.min(PART_BYTES), 0).await?;
                 }
                 part_bytes += page_bytes;
-                part.builder.add_page(page, timeline.position.lsn, &deltas);
+                part.builder.add_page(page, timeline.position.lsn, deltas);
                 // Page reads and probes share the runtime.
                 slice.yield_if_due().await;
             }
