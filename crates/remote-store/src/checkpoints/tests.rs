@@ -142,7 +142,7 @@ fn create_content(lsn: u64, page: &[u8]) -> PageContent {
     delta.push_patch(0, page);
     PageContent {
         lsn: Lsn(lsn),
-        delta: Bytes::copy_from_slice(delta.as_bytes()),
+        delta: delta.as_bytes().into(),
     }
 }
 
@@ -500,8 +500,7 @@ proptest! {
         delta.push_patch(5, &data);
         let mut builder = PartBuilder::new(0, false, 0);
         let page = create_key(0, 1);
-        let delta = Bytes::copy_from_slice(delta.as_bytes());
-        builder.add_page(page, Lsn(1), &[&delta]);
+        builder.add_page(page, Lsn(1), [delta.as_bytes()].into_iter());
         let (run_index, lists) = build_index(vec![builder.finish_part().0], vec![ReplayPosition::default()]);
         let reference = RunReference { id: RunId::default(), last_part: 0, index_range: 50..90 };
         let manifest = Manifest { nonce: [0; 8], claimant: CLAIMANT, runs: vec![reference.clone()] };
@@ -514,7 +513,7 @@ proptest! {
                 || MANIFEST_ENVELOPE.decode_value::<Manifest>("", encoded).is_ok()
         };
         for encoded in [
-            BLOCK_ENVELOPE.encode_value(&vec![(page, delta)]),
+            BLOCK_ENVELOPE.encode_value(&vec![(page, delta.as_bytes())]),
             COMPLETE_INDEX_ENVELOPE.encode_value(&(run_index, PageLists::Version2(lists))),
             MANIFEST_ENVELOPE.encode_value(&manifest),
         ] {

@@ -308,7 +308,7 @@ async fn lost_run_with_expired_log_is_a_finding_and_stops_only_its_shard() {
     }
     cluster.stop_node(PAGE_SERVER).await.unwrap();
     cluster.start_node(PAGE_SERVER).await.unwrap();
-    expire_segments(&client, &logs[0], 3).await;
+    expire_segments(&client, &logs[0], 2).await;
     let runs = store.join(format!("{CHECKPOINTS_PREFIX}{}/runs", shards[0]));
     let backup = cluster.get_directory().join("runs");
     std::fs::rename(&runs, &backup).unwrap();
