@@ -38,7 +38,7 @@ pub use loader::{SettingsError, load_settings};
 pub use logging::{LogFormat, initialize_logging};
 pub use memory::{
     limit_allocator_arenas, release_free_memory, release_free_memory_above,
-    set_allocator_thresholds,
+    set_allocator_thresholds, trim_arenas,
 };
 pub use metrics::add_metric;
 pub use node_server::NodeServer;

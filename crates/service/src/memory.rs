@@ -76,7 +76,8 @@ pub async fn release_free_memory_above(limit_bytes: u64) {
     }
 }
 
-async fn trim_arenas() {
+/// Releases the free memory once. It blocks the allocations of each arena in turn.
+pub async fn trim_arenas() {
     // SAFETY: `malloc_trim` is thread-safe and affects no allocated memory.
     #[cfg(target_env = "gnu")]
     let _ = tokio::task::spawn_blocking(|| unsafe { libc::malloc_trim(0) }).await;

@@ -148,8 +148,9 @@ pub async fn run_page_bench(settings: &PageBenchSettings) -> anyhow::Result<Page
     let start_time = Instant::now();
     start_page_servers(&mut cluster).await?;
     let start_seconds = start_time.elapsed().as_secs_f64();
-    // Streams are subscribed and balanced at a limited rate.
-    tokio::time::sleep(Duration::from_secs(10)).await;
+    // Streams are subscribed and balanced at a limited rate, and so are idle timelines looked up in the catalog.
+    tokio::time::sleep(Duration::from_secs(10) + Duration::from_micros(25 * idle_count as u64))
+        .await;
 
     let before = read_usage(&cluster).await?;
     let mut schedule = Schedule::new(&workload);
