@@ -109,7 +109,8 @@ impl Worker {
             StoreTask::Load {
                 known,
                 manifest_hint,
-            } => (self.load_view(known, manifest_hint).await).map(TaskEvent::Loaded),
+            } => (self.load_view(known.clone(), manifest_hint).await)
+                .map(|view| TaskEvent::from_loaded_view(view, known.as_ref())),
             StoreTask::Claim {
                 view,
                 catalog_version,

@@ -56,9 +56,8 @@ impl ReplayJob<'_> {
         let chunks = std::mem::take(&mut self.chunks);
         self.changes.reserve_exact(chunks.len());
         for window in chunks.chunks(PREFETCH_COUNT) {
-            let timelines = &self.partition.timelines;
             prefetch_entries(
-                (window.iter()).filter_map(|chunk| timelines.get(&chunk.timeline)),
+                (window.iter()).filter_map(|chunk| self.partition.find_timeline(chunk.timeline)),
                 |timeline| timeline.pages.prefetch_buffer(),
             );
             window.iter().for_each(|chunk| self.apply_chunk(chunk));

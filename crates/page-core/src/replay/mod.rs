@@ -22,7 +22,8 @@ use self::deferral::Deferral;
 use self::memory::{Cancellation, MemoryUsage};
 pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
-use self::timeline_table::{PREFETCH_COUNT, TimelineTable};
+pub(super) use self::timeline_table::PREFETCH_COUNT;
+use self::timeline_table::TimelineTable;
 use super::changes::BufferPool;
 use super::{Checkpoint, PageChanges, ReplayPosition, TimelineCheckpoint};
 
@@ -238,6 +239,11 @@ impl Replay {
         }
     }
 
+    /// Starts loading what a checkpoint frees of up to [`PREFETCH_COUNT`] timelines into the processor's cache.
+    pub(super) fn prefetch_frozen_changes(&self, ids: impl Iterator<Item = TimelineId> + Clone) {
+        (self.timelines).prefetch_timelines(ids, |timeline| timeline.pages.prefetch_layers());
+    }
+
     /// Returns whether `timeline` was paused.
     pub(super) fn clear_pause(&mut self, timeline: TimelineId) -> bool {
         self.deferrals.remove(&timeline);
@@ -321,8 +327,7 @@ impl Replay {
             shard.deleted_timelines.remove(timeline);
         }
         for window in checkpoint.timelines.chunks(PREFETCH_COUNT) {
-            let ids = window.iter().map(|entry| entry.position.timeline);
-            (self.timelines).prefetch_timelines(ids, |timeline| timeline.pages.prefetch_layers());
+            self.prefetch_frozen_changes(window.iter().map(|entry| entry.position.timeline));
             for TimelineCheckpoint { position, .. } in window {
                 self.update_timeline(position.timeline, |timeline, pool| {
                     timeline.durable_lsn = position.lsn;

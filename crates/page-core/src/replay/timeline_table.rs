@@ -13,12 +13,19 @@ use super::{BufferPool, TIMELINE_INVARIANT, Timeline};
 pub(super) const PARTITION_COUNT: usize = 8;
 
 /// The timelines whose cache misses overlap. Their state and buffers fit the first-level cache.
-pub(super) const PREFETCH_COUNT: usize = 32;
+pub(crate) const PREFETCH_COUNT: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Partition {
-    pub(super) timelines: FxHashMap<TimelineId, Timeline>,
+    /// Boxed, because moving them all when the table grows would stop the event loop for tens of milliseconds.
+    pub(super) timelines: FxHashMap<TimelineId, Box<Timeline>>,
     pub(super) pool: BufferPool,
+}
+
+impl Partition {
+    pub(super) fn find_timeline(&self, id: TimelineId) -> Option<&Timeline> {
+        Some(self.timelines.get(&id)?)
+    }
 }
 
 #[derive(Debug)]
@@ -50,11 +57,11 @@ impl TimelineTable {
     }
 
     pub(super) fn get(&self, id: &TimelineId) -> Option<&Timeline> {
-        (self.partitions[compute_partition_index(*id)].timelines).get(id)
+        self.partitions[compute_partition_index(*id)].find_timeline(*id)
     }
 
     pub(super) fn get_mut(&mut self, id: &TimelineId) -> Option<&mut Timeline> {
-        self.get_partition_mut(*id).timelines.get_mut(id)
+        Some(self.get_partition_mut(*id).timelines.get_mut(id)?)
     }
 
     pub(super) fn get_partition_mut(&mut self, id: TimelineId) -> &mut Partition {
@@ -63,7 +70,10 @@ impl TimelineTable {
 
     /// Adds a timeline that is not present.
     pub(super) fn insert(&mut self, id: TimelineId, timeline: Timeline) {
-        let previous = self.get_partition_mut(id).timelines.insert(id, timeline);
+        let previous = self
+            .get_partition_mut(id)
+            .timelines
+            .insert(id, timeline.into());
         assert!(previous.is_none(), "timeline {id} was added twice");
         self.timeline_count += 1;
     }
@@ -71,7 +81,7 @@ impl TimelineTable {
     pub(super) fn remove(&mut self, id: &TimelineId) -> Option<Timeline> {
         let timeline = self.get_partition_mut(*id).timelines.remove(id)?;
         self.timeline_count -= 1;
-        Some(timeline)
+        Some(*timeline)
     }
 
     /// Starts loading up to [`PREFETCH_COUNT`] timelines into the processor's cache, and then what

@@ -281,9 +281,10 @@ impl Fleet {
             return;
         }
         server.event = match (server.task.take(), server.writer.take()) {
-            (Some((id, StoreTask::Load { .. })), _) => {
-                Some((id, TaskEvent::Loaded(latest.clone())))
-            }
+            (Some((id, StoreTask::Load { known, .. })), _) => Some((
+                id,
+                TaskEvent::from_loaded_view(latest.clone(), known.as_ref()),
+            )),
             (
                 Some((
                     id,

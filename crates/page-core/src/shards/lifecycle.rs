@@ -136,9 +136,9 @@ impl<V: CheckpointView> ShardTable<V> {
             matches!(slot.phase, Phase::Loading) && slot.suspension == Some(Suspension::Checkpoint);
         match (slot.phase, event) {
             (_, TaskEvent::Damaged(error)) => slot.damage = Some(error),
-            (Phase::Loading, TaskEvent::Loaded(view)) => {
+            (Phase::Loading, TaskEvent::Loaded(view, reverted_timelines)) => {
                 slot.damage = None;
-                self.handle_load(shard, view);
+                self.handle_load(shard, view, &reverted_timelines);
             }
             (Phase::Claiming, TaskEvent::Claimed(view)) => self.handle_claim(shard, view),
             (Phase::Claimed(claim), TaskEvent::Checkpointed(view)) => {
@@ -247,7 +247,7 @@ impl<V: CheckpointView> ShardTable<V> {
             || (self.now - slot.poll_time >= FAST_POLL_INTERVAL && self.replay.is_full(shard))
     }
 
-    fn handle_load(&mut self, shard: ShardId, view: V) {
+    fn handle_load(&mut self, shard: ShardId, view: V, reverted_timelines: &[TimelineId]) {
         let (now, node, generation) = (self.now, self.settings.node, self.settings.generation);
         // A checkpoint drops the position of a deleted timeline before its pages. With an older catalog,
         // that timeline would pass for a new one, and replay from its start on top of later pages.
@@ -258,7 +258,7 @@ impl<V: CheckpointView> ShardTable<V> {
         if let Some(assignment) = self.assignments.get_mut(&shard) {
             assignment.manifest_hint = view.get_manifest_number();
         }
-        self.adopt_view(shard, view.clone());
+        self.adopt_view(shard, view.clone(), reverted_timelines);
         if may_claim_shard(
             &self.catalog,
             shard,

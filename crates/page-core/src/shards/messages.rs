@@ -67,8 +67,8 @@ pub enum StoreTask<V> {
 /// The progress of a [`StoreTask`].
 #[derive(Clone, Debug)]
 pub enum TaskEvent<V> {
-    /// The last event of a successful [`StoreTask::Load`].
-    Loaded(V),
+    /// The last event of a successful [`StoreTask::Load`]: see [`Self::from_loaded_view`].
+    Loaded(V, Vec<TimelineId>),
     Claimed(V),
     Checkpointed(V),
     Compacted(V),
@@ -80,6 +80,15 @@ pub enum TaskEvent<V> {
     Diverged,
     /// The last event in every other case: the task is done, has failed or is fenced.
     Ended,
+}
+
+impl<V: CheckpointView> TaskEvent<V> {
+    /// Ends a [`StoreTask::Load`] of `known`. After a merge it visits every timeline of the shard, which
+    /// would delay the event loop.
+    pub fn from_loaded_view(view: V, known: Option<&V>) -> Self {
+        let reverted_timelines = known.map(|known| view.list_reverted_timelines(known));
+        Self::Loaded(view, reverted_timelines.unwrap_or_default())
+    }
 }
 
 /// An action that the driver takes, in order, before it delivers further chunks.

@@ -6,6 +6,7 @@ use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::{Instant, ShardId, StreamEpoch, TimelineId};
 
 use super::{CheckpointView, ShardCommand, ShardTable};
+use crate::replay::PREFETCH_COUNT;
 use crate::{PageServerEvent, ReplayPosition};
 
 impl<V: CheckpointView> ShardTable<V> {
@@ -22,7 +23,12 @@ impl<V: CheckpointView> ShardTable<V> {
     }
 
     /// Makes `view` the base of a shard without a claim, which frees the deltas that it covers.
-    pub(super) fn adopt_view(&mut self, shard: ShardId, view: V) {
+    pub(super) fn adopt_view(
+        &mut self,
+        shard: ShardId,
+        view: V,
+        reverted_timelines: &[TimelineId],
+    ) {
         let Some(previous) = self.get_view(shard).cloned() else {
             self.get_slot_mut(shard).view = Some(view.clone());
             self.replay.add_shard(self.now, shard);
@@ -32,7 +38,7 @@ impl<V: CheckpointView> ShardTable<V> {
         assert!(view.get_manifest_number() >= previous.get_manifest_number());
         self.apply_deletions(shard);
         // Log nodes do not announce bytes that a lost checkpoint has covered.
-        for timeline in view.list_reverted_timelines(&previous) {
+        for &timeline in reverted_timelines {
             self.wake_timeline(timeline);
         }
         if view.get_manifest_number() > previous.get_manifest_number() {
@@ -40,14 +46,17 @@ impl<V: CheckpointView> ShardTable<V> {
         }
         self.get_slot_mut(shard).view = Some(view.clone());
         let catalog = self.catalog.clone();
-        for timeline in self.replay.list_timelines(shard) {
-            // The lookup costs more than the rest, and few timelines need it.
-            let get_spec = || catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
-            let position = (view.find_position(timeline))
-                .unwrap_or_else(|| find_start_position(&view, &get_spec()));
-            if self.replay.adopt_position(position) {
-                self.replay.clear_pause(timeline);
-                self.start_stream(&get_spec(), None);
+        for window in self.replay.list_timelines(shard).chunks(PREFETCH_COUNT) {
+            self.replay.prefetch_frozen_changes(window.iter().copied());
+            for &timeline in window {
+                // The lookup costs more than the rest, and few timelines need it.
+                let get_spec = || catalog.get_timeline(timeline).expect(TIMELINE_INVARIANT);
+                let position = (view.find_position(timeline))
+                    .unwrap_or_else(|| find_start_position(&view, &get_spec()));
+                if self.replay.adopt_position(position) {
+                    self.replay.clear_pause(timeline);
+                    self.start_stream(&get_spec(), None);
+                }
             }
         }
         self.drop_hibernated_timelines(shard);

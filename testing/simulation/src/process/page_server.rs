@@ -152,7 +152,9 @@ impl PageServerProcess {
         let last_manifest = (self.writers.get(&id.shard))
             .and_then(|(writer, manifest)| (*writer == id).then_some(manifest));
         let event = match (request, reply, last_manifest) {
-            (_, StoreReply::Manifest(latest), _) => TaskEvent::Loaded(latest),
+            (_, StoreReply::Manifest(latest), _) => {
+                TaskEvent::from_loaded_view(latest, self.shards.get_view(id.shard))
+            }
             (StoreRequest::Claim(_, manifest), StoreReply::Success, _) => {
                 TaskEvent::Claimed(manifest)
             }
