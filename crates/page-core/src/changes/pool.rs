@@ -69,10 +69,8 @@ impl BufferPool {
         let index = find_class_index(min_bytes);
         self.pop_buffer(index).unwrap_or_else(|| {
             // Otherwise the classes of an earlier load would fill the pool for good.
-            if self.free_bytes < get_class_bytes(CLASS_COUNT) {
-                self.eviction_index = (self.eviction_index + 1) % CLASS_COUNT;
-                self.pop_buffer(self.eviction_index);
-            }
+            self.eviction_index = (self.eviction_index + 1) % CLASS_COUNT;
+            self.pop_buffer(self.eviction_index);
             Vec::with_capacity(get_class_bytes(index))
         })
     }
