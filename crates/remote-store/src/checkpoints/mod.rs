@@ -14,6 +14,7 @@ mod merge;
 mod page_cursor;
 mod page_list;
 mod part;
+mod part_buffers;
 mod positions;
 mod run;
 mod run_writer;

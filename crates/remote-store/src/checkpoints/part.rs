@@ -50,13 +50,13 @@ pub(super) struct PartBuilder {
 }
 
 impl PartBuilder {
-    pub(super) fn new(number: u32, is_base: bool, capacity: usize) -> Self {
+    pub(super) fn new(number: u32, is_base: bool, buffer: Vec<u8>) -> Self {
         Self {
             index: PartIndex {
                 number,
                 ..PartIndex::default()
             },
-            data: Vec::with_capacity(capacity),
+            data: buffer,
             is_base,
             merger: Box::default(),
             block_pages: Vec::new(),

@@ -18,6 +18,7 @@ use super::block::PageKey;
 use super::list_budget::ListReservation;
 use super::page_list::{PackedLists, PageChunk, PageList};
 use super::part::{PART_BYTES, PartBuilder, PartIndex};
+use super::part_buffers::PartBuffers;
 use super::run::{
     COMPLETE_INDEX_ENVELOPE, PageLists, Run, RunId, RunIndex, RunReference, SPARSE_INDEX_ENVELOPE,
 };
@@ -65,13 +66,16 @@ pub struct TransferBudget {
     semaphores: Vec<Arc<Semaphore>>,
     capacity: usize,
     window: Arc<TransferWindow>,
+    buffers: Arc<PartBuffers>,
 }
 
 impl TransferBudget {
     /// Creates a budget of `byte_count`, or of 4 GiB if that is less.
     pub fn new(byte_count: usize) -> Self {
-        let capacity = byte_count.min(u32::MAX as usize);
+        let buffers = Arc::new(PartBuffers::new(byte_count));
+        let capacity = (byte_count - buffers.get_max_bytes()).min(u32::MAX as usize);
         Self {
+            buffers,
             semaphores: vec![Arc::new(Semaphore::new(capacity))],
             capacity,
             window: Arc::new(TransferWindow::new(capacity)),
@@ -80,9 +84,9 @@ impl TransferBudget {
 
     /// Returns a budget within this one, so that a shard whose writes fail leaves room for others.
     pub(super) fn create_share(&self) -> Self {
-        let mut share = Self::new(self.capacity - self.capacity / 4);
-        share.semaphores.extend_from_slice(&self.semaphores);
-        share.window = self.window.clone();
+        let mut share = self.clone();
+        share.capacity -= self.capacity / 4;
+        (share.semaphores).insert(0, Arc::new(Semaphore::new(share.capacity)));
         share
     }
 
@@ -254,15 +258,14 @@ impl RunWriter {
         output_bytes: usize,
         fetched_bytes: usize,
     ) -> Result<Part, CheckpointError> {
-        let reservation = self
-            .objects
-            .budget
-            .reserve_bytes(output_bytes + fetched_bytes)
-            .await;
+        let budget = &self.objects.budget;
+        let capacity = budget.buffers.compute_capacity(output_bytes);
+        let reservation = budget.reserve_bytes(capacity + fetched_bytes).await;
+        let buffer = budget.buffers.take_buffer(capacity);
         while let Some(result) = self.uploads.try_join_next() {
             self.record_upload(result)?;
         }
-        let builder = PartBuilder::new(self.part_count, self.is_base, output_bytes);
+        let builder = PartBuilder::new(self.part_count, self.is_base, buffer);
         self.part_count += 1;
         Ok(Part {
             builder,
@@ -283,11 +286,15 @@ impl RunWriter {
             } = part.await?;
             let (index, data) = builder.finish_part();
             // The fetched blocks are freed, so the next part need not wait for this upload.
+            let buffers = &objects.budget.buffers;
+            let held_bytes = buffers.compute_capacity(data.len());
             for permit in &mut reservation {
-                drop(permit.split(permit.num_permits().saturating_sub(data.len())));
+                drop(permit.split(permit.num_permits().saturating_sub(held_bytes)));
             }
             let key = id.format_part_key(objects.shard, index.number);
-            objects.create_with_retries(&key, data.into()).await?;
+            objects
+                .create_with_retries(&key, buffers.share_buffer(data))
+                .await?;
             Ok(index)
         });
     }
@@ -332,7 +339,8 @@ impl RunWriter {
         if let Some((lists, reservation)) = packed_lists {
             run.set_page_lists(lists, reservation);
         }
-        self.objects.create_with_retries(&key, data.into()).await?;
+        let data = self.objects.budget.buffers.share_buffer(data);
+        self.objects.create_with_retries(&key, data).await?;
         Ok(run)
     }
 
