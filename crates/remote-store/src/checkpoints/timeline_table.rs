@@ -1,6 +1,7 @@
 //! The timelines of one run in columns, because a server keeps one row for each sleeping timeline.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::{Lsn, Term, TimelineId};
@@ -28,6 +29,8 @@ pub(super) struct TimelineTable {
     pub(super) rows: Vec<Row>,
     /// By row index. Few positions lie inside a record.
     decoders: BTreeMap<usize, RecordDecoder>,
+    /// Where the last search ended. Merges and cache updates look up each page, in ascending order.
+    last_index: AtomicUsize,
 }
 
 impl TimelineTable {
@@ -36,6 +39,7 @@ impl TimelineTable {
             ids: Vec::with_capacity(count),
             rows: Vec::with_capacity(count),
             decoders: BTreeMap::new(),
+            last_index: AtomicUsize::new(0),
         }
     }
 
@@ -59,7 +63,17 @@ impl TimelineTable {
     }
 
     pub(super) fn find_index(&self, timeline: TimelineId) -> Option<usize> {
-        self.ids.binary_search(&timeline).ok()
+        let is_first_at_or_above = |&index: &usize| {
+            self.ids.get(index).is_none_or(|id| *id >= timeline)
+                && (index == 0 || self.ids.get(index - 1).is_some_and(|id| *id < timeline))
+        };
+        let last_index = self.last_index.load(Relaxed);
+        let index = ((last_index..last_index + 2).find(is_first_at_or_above))
+            .unwrap_or_else(|| self.ids.partition_point(|id| *id < timeline));
+        if index != last_index {
+            self.last_index.store(index, Relaxed);
+        }
+        (self.ids.get(index) == Some(&timeline)).then_some(index)
     }
 
     pub(super) fn get_position(&self, index: usize) -> ReplayPosition {
