@@ -327,10 +327,11 @@ impl LogConsumer {
     /// are queued for the next one.
     #[doc(hidden)]
     pub fn receive_input(&mut self) {
+        let now = self.clock.now();
         self.sessions.receive_events();
-        self.drain_link_events();
-        if self.clock.now() >= self.consumer.get_next_deadline() {
-            self.handle_tick();
+        self.drain_link_events(now);
+        if now >= self.consumer.get_next_deadline() {
+            self.handle_tick(now);
         }
     }
 

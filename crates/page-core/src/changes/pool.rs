@@ -67,12 +67,7 @@ impl BufferPool {
     /// Returns a buffer whose capacity is at most a quarter above `min_bytes`, unless that is tiny.
     pub(crate) fn take_buffer(&mut self, min_bytes: usize) -> Vec<u8> {
         let index = find_class_index(min_bytes);
-        self.pop_buffer(index).unwrap_or_else(|| {
-            // Otherwise the classes of an earlier load would fill the pool for good.
-            self.eviction_index = (self.eviction_index + 1) % CLASS_COUNT;
-            self.pop_buffer(self.eviction_index);
-            Vec::with_capacity(get_class_bytes(index))
-        })
+        (self.pop_buffer(index)).unwrap_or_else(|| Vec::with_capacity(get_class_bytes(index)))
     }
 
     fn pop_buffer(&mut self, index: usize) -> Option<Vec<u8>> {
@@ -83,13 +78,17 @@ impl BufferPool {
 
     pub(crate) fn return_buffer(&mut self, mut buffer: Vec<u8>) {
         let index = find_class_index(buffer.capacity());
-        if let Some(buffers) = self.buffers.get_mut(index)
-            && get_class_bytes(index) == buffer.capacity()
-            && let Some(free_bytes) = self.free_bytes.checked_sub(get_pooled_bytes(&buffer))
-        {
+        if index >= CLASS_COUNT || get_class_bytes(index) != buffer.capacity() {
+            return;
+        }
+        if let Some(free_bytes) = self.free_bytes.checked_sub(get_pooled_bytes(&buffer)) {
             buffer.clear();
             self.free_bytes = free_bytes;
-            buffers.push(buffer);
+            self.buffers[index].push(buffer);
+        } else {
+            // Otherwise the classes of an earlier load would fill the pool for good.
+            self.eviction_index = (self.eviction_index + 1) % CLASS_COUNT;
+            self.pop_buffer(self.eviction_index);
         }
     }
 }
