@@ -22,15 +22,18 @@ const BOXED_FIELDS: [&str; 11] = [
 ];
 
 /// Messages, with their nested ones, that the command line and the live page print as JSON.
-const SERIALIZED_MESSAGES: [&str; 8] = [
+const SERIALIZED_MESSAGES: [&str; 11] = [
     ".walbroker.v1.BrokerCounters",
     ".walbroker.v1.GetFleetResponse",
+    ".walbroker.v1.GetUsageResponse",
     ".walbroker.v1.ListWorstTimelinesResponse",
     ".walbroker.v1.NodeLoad",
     ".walbroker.v1.Progress",
     ".walbroker.v1.Reporter",
     ".walbroker.v1.TenantProgress",
+    ".walbroker.v1.TenantUsage",
     ".walbroker.v1.TimelineProgress",
+    ".walbroker.v1.UnknownUsage",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -79,6 +79,16 @@ pub enum Change {
     },
     /// Names a lineage, moves its name to a later timeline, or changes its server.
     PutDatabase(super::DatabaseSpec),
+    /// Sets the limit of `scope`, or removes it.
+    SetTenantLimit {
+        scope: super::LimitScope,
+        limit: Option<super::TenantLimit>,
+    },
+    /// Records where the replicas of `node` stopped when their timelines were deleted.
+    ReportDeletedEnds {
+        node: NodeId,
+        ends: Vec<super::DeletedEnd>,
+    },
     /// Makes the timeline's quorums joint.
     BeginMove {
         timeline: TimelineId,
@@ -197,6 +207,11 @@ impl Catalog {
                 self.set_retention_policy(scope, policy)
             }
             Change::PutDatabase(database) => self.put_database(database),
+            Change::SetTenantLimit { scope, limit } => self.set_tenant_limit(scope, limit),
+            Change::ReportDeletedEnds { node, ends } => {
+                self.record_deleted_ends(node, ends);
+                Ok(())
+            }
             Change::DeleteTimeline(timeline) => {
                 self.require_no_successor(timeline)?;
                 self.apply_change(Change::DeletePredecessor(timeline))
@@ -205,6 +220,7 @@ impl Catalog {
                 if !self.is_deleted(timeline) {
                     let spec = self.require_timeline(timeline)?;
                     let start_lsn = self.get_archive_start_lsn(&spec);
+                    self.begin_settlement(&spec);
                     self.put_tombstone(timeline, None);
                     self.release_pins(&spec, start_lsn);
                     if spec.is_postgres() {
@@ -321,6 +337,7 @@ impl Catalog {
         }
         self.nodes[&node].state = state;
         self.tables.lost_disks.remove(&node);
+        self.settle_without_node(node, state);
         self.tables.node_versions.insert(node, self.version);
         Ok(())
     }

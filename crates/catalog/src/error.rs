@@ -95,6 +95,8 @@ pub enum CatalogError {
     PageServerBranch,
     #[error("invalid max_age: expected at least one second")]
     ZeroMaxAge,
+    #[error("write_bytes_per_second must be above 0")]
+    ZeroWriteRate,
     #[error(
         "timeline {timeline} is the predecessor of timeline {successor}, and base backups from before that promotion need it; once they have expired, delete it with --discard-predecessor"
     )]

@@ -31,6 +31,7 @@ pub mod chain;
 mod change;
 mod change_order;
 mod databases;
+mod deleted_usage;
 mod error;
 pub mod fleet;
 mod follower_ranking;
@@ -51,6 +52,7 @@ mod snapshot;
 mod specs;
 mod state;
 mod tables;
+mod tenant_limits;
 #[doc(hidden)]
 pub mod testing;
 #[cfg(test)]
@@ -66,6 +68,7 @@ pub use branches::{Branch, Fork, RetainedLog};
 pub use change::{Change, SHARDS_PER_PAGE_SERVER};
 pub use change_order::CatalogEntry;
 pub use databases::{DatabaseServer, DatabaseSpec, check_database_name};
+pub use deleted_usage::{DeletedEnd, UnsettledDeletion};
 pub use error::CatalogError;
 pub use followers::{FollowerChange, FollowerTable, ShardServers};
 pub use format::{FormatError, LegacyTimeline};
@@ -81,5 +84,6 @@ pub use snapshot::{MAX_PART_TIMELINE_COUNT, SnapshotIndex, SnapshotObject, Snaps
 pub use specs::*;
 pub use state::{Catalog, CatalogPosition, CatalogScope};
 pub use tables::{MapChanges, TableChanges};
+pub use tenant_limits::{LimitScope, TenantLimit};
 pub use view::CatalogView;
 pub use walbroker_core::{ConsumerSpec, MAX_POSTGRES_TIMELINE};

@@ -102,6 +102,7 @@ impl Catalog {
         next.merge_branches([self, known]);
         next.merge_retention(self, known);
         next.rebuild_pins();
+        next.merge_deleted_bytes([self, known]);
         next.merge_holds([self, known]);
         next.merge_databases([self, known]);
         next.resume_incomplete_removals();

@@ -11,7 +11,8 @@ use walbroker_core::{
 
 use super::branches::PinKey;
 use super::{
-    Admission, Branch, Catalog, DatabaseSpec, HoldSet, RetainedLog, RetentionPolicy, TimelineLink,
+    Admission, Branch, Catalog, DatabaseSpec, HoldSet, RetainedLog, RetentionPolicy, TenantLimit,
+    TimelineLink, UnsettledDeletion,
 };
 
 /// The new value of each changed key, or `None` for a removed key.
@@ -73,6 +74,11 @@ define_tables! {
     branches: TimelineId => Branch = 17,
     pins: PinKey => Lsn = 18,
     retained_logs: TimelineId => RetainedLog = 19,
+    default_limit: () => TenantLimit = 20,
+    tenant_limits: TenantId => TenantLimit = 21,
+    unsettled_deletions: TimelineId => UnsettledDeletion = 22,
+    /// The bytes that were appended to a tenant's deleted timelines, once those are settled.
+    deleted_bytes: TenantId => u64 = 23,
 }
 
 impl Catalog {
@@ -113,11 +119,6 @@ impl Tables {
 
     /// Copies what `tenant` may see of the maps that are not by timeline. `None` sees all tenants.
     pub(super) fn copy_fleet(&mut self, source: &Self, tenant: Option<TenantId>) {
-        let mut tenant_policies = source.tenant_policies.clone();
-        if let Some(tenant) = tenant {
-            tenant_policies.clear();
-            copy_entry(&mut tenant_policies, &source.tenant_policies, tenant);
-        }
         *self = Self {
             links: std::mem::take(&mut self.links),
             // A view shows them as tombstones.
@@ -130,13 +131,18 @@ impl Tables {
             database_names: std::mem::take(&mut self.database_names),
             archive_starts: std::mem::take(&mut self.archive_starts),
             cluster_policy: source.cluster_policy.clone(),
-            tenant_policies,
+            tenant_policies: select_tenant(&source.tenant_policies, tenant),
             timeline_policies: std::mem::take(&mut self.timeline_policies),
             branches: std::mem::take(&mut self.branches),
             pins: std::mem::take(&mut self.pins),
             retained_logs: OrdMap::new(),
             node_versions: OrdMap::new(),
             shard_versions: OrdMap::new(),
+            default_limit: source.default_limit.clone(),
+            tenant_limits: select_tenant(&source.tenant_limits, tenant),
+            // Log nodes compute the usage.
+            unsettled_deletions: OrdMap::new(),
+            deleted_bytes: OrdMap::new(),
         };
     }
 
@@ -186,8 +192,24 @@ impl TableChanges {
             branches: Vec::new(),
             pins: Vec::new(),
             retained_logs: Vec::new(),
+            default_limit: Vec::new(),
+            tenant_limits: Vec::new(),
+            unsettled_deletions: Vec::new(),
+            deleted_bytes: Vec::new(),
             ..self.clone()
         } != Self::default()
+    }
+}
+
+fn select_tenant<V: Clone>(
+    map: &OrdMap<TenantId, V>,
+    tenant: Option<TenantId>,
+) -> OrdMap<TenantId, V> {
+    match tenant {
+        Some(tenant) => (map.range(tenant..=tenant))
+            .map(|(&key, value)| (key, value.clone()))
+            .collect(),
+        None => map.clone(),
     }
 }
 

@@ -32,6 +32,8 @@ impl Change {
             | Self::PutDatabase(_)
             | Self::ForkTimeline(_)
             | Self::ExpireLog(_)
+            | Self::SetTenantLimit { .. }
+            | Self::ReportDeletedEnds { .. }
             | Self::SetRetentionPolicy { .. } => FormatLevel::TAGGED,
         }
     }

@@ -49,7 +49,7 @@ pub(crate) async fn read_catalog(settings: &ClientSettings) -> anyhow::Result<Ar
 
 /// Returns a client whose catalog has `listing`, with every change that was committed before the call.
 /// With `settings.offline`, the store alone may decide that.
-async fn read_listing(
+pub(crate) async fn read_listing(
     settings: &ClientSettings,
     listing: Listing,
 ) -> anyhow::Result<CatalogClient> {

@@ -164,7 +164,7 @@ define_causes! {
     "Wait a few seconds. If this lasts, run `walbroker status`, which also reads the catalog.";
     RateLimited, "rate_limited", Ok,
     "commits are slowed to a rate limit",
-    "Lower the tenant's load, or raise tenant_rate_limit on every log node.";
+    "Lower the tenant's load, or raise its limit with `walbroker limit set`.";
 }
 
 impl Cause {

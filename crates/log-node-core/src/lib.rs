@@ -23,6 +23,7 @@ mod streaming;
 mod sweep;
 #[cfg(test)]
 mod tests;
+pub mod usage;
 
 use std::time::Duration;
 
@@ -42,6 +43,7 @@ pub use self::authorization::TrustedTenants;
 use self::context::Context;
 pub use self::inspection::RefusalCounts;
 use self::lifecycle::catalog::OutdatedTimelines;
+use self::lifecycle::deletions::DeletedReplicas;
 use self::lifecycle::hibernation::HibernationTable;
 pub use self::lifecycle::metadata::MetadataError;
 use self::lifecycle::metadata::{NodeMetadata, encode_metadata};
@@ -83,6 +85,7 @@ pub struct LogNode {
     /// The catalog that `replicas` match apart from `outdated`, unless this process has applied none.
     applied_catalog: Option<Catalog>,
     outdated: OutdatedTimelines,
+    deleted_replicas: DeletedReplicas,
     catalog_batch_id: Option<BatchId>,
     /// Reports of page servers that the known catalog does not list as the timeline's consumer.
     deferred_reports: FxHashMap<(TimelineId, NodeId), Report>,

@@ -29,6 +29,7 @@ use crate::LogNodeSettings;
 use crate::disk::{Disk, InlineWrite, RunningDigests};
 use crate::health::HealthHooks;
 use crate::metrics::Metrics;
+use crate::queries::{NodeQueries, Query};
 use crate::read_ahead::Prefetcher;
 use crate::removed_disk::{NodeRemoved, is_node_removed};
 use crate::retention::RetentionHooks;
@@ -70,6 +71,8 @@ pub(crate) struct EventLoop {
     publication_time: Instant,
     health: HealthHooks,
     retention: Option<RetentionHooks>,
+    /// Unlike those of `retention`, they do not wait for a tick.
+    pub(crate) queries: (NodeQueries, tokio::sync::mpsc::Receiver<Query>),
     tick_time: tokio::time::Instant,
     timer: Option<Pin<Box<Sleep>>>,
     pacer: Pacer,
@@ -149,6 +152,7 @@ impl EventLoop {
             catalog_versions,
             health: HealthHooks::new(settings, metrics.health.clone(), inspections),
             retention: None,
+            queries: NodeQueries::create_channel(1),
             disk,
             tasks: JoinSet::new(),
             read_batch: ReadBatch::default(),
@@ -271,6 +275,7 @@ impl EventLoop {
                 self.node.handle_catalog(self.clock.now(), &catalog);
                 self.disk.raise_format_level(catalog.get_format_level());
             }
+            Some(query) = self.queries.1.recv() => query(&self.node),
             Some(inspection) = self.health.inspections.recv() => self.health.answer_inspection(self.clock.now(), &mut self.node, &self.disk.detached, inspection),
         }
         Ok(())

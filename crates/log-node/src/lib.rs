@@ -9,6 +9,7 @@ mod health;
 mod loop_thread;
 mod metrics;
 mod peer_reader;
+mod queries;
 mod read_ahead;
 mod registration_file;
 mod removed_disk;
@@ -19,6 +20,7 @@ mod settings;
 mod startup;
 mod store_recovery;
 mod tasks;
+mod usage;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -224,6 +226,7 @@ async fn run_incarnation(
         context.transport.clone(),
         context.shutdown.clone(),
     );
+    let catalog = recovered.catalog.clone();
     let mut event_loop = EventLoop::new(
         settings,
         context,
@@ -238,7 +241,16 @@ async fn run_incarnation(
         (context.shutdown.clone()).run_until_cancelled_owned(segment_checks),
     ));
     event_loop.set_stall_flag(server.get_stall_flag());
-    let routes = session_routes.grpc.add_service(health_service);
+    let (usage_service, _usage_task) = usage::start_usage(
+        settings.fleet.id,
+        catalog,
+        context,
+        event_loop.queries.0.clone(),
+    );
+    let routes = session_routes
+        .grpc
+        .add_service(health_service)
+        .add_service(usage_service);
     server.set_routes(routes.add_service(retention_service));
     context.readiness.set_ready(true);
     let result = tokio::select! {

@@ -15,7 +15,7 @@ use walbroker_remote_store::{
 };
 
 use crate::health::TaskProblems;
-use crate::retention::NodeQueries;
+use crate::queries::NodeQueries;
 
 /// Each interval costs one listing, and one GET while a segment is missing.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);

@@ -11,6 +11,7 @@ mod cluster_upgrade;
 #[cfg(feature = "harness")]
 mod demo;
 mod fleet;
+mod limits;
 #[cfg(feature = "harness")]
 mod load;
 mod page;
@@ -27,6 +28,7 @@ mod store_adoption;
 mod store_dependencies;
 mod store_recovery;
 mod timeline;
+mod usage;
 
 use walbroker_broker::{BrokerSettings, run_broker};
 use walbroker_gateway::{GatewaySettings, run_gateway};
@@ -53,6 +55,11 @@ pub(crate) enum Command {
     /// Set or show how long log stays
     #[command(subcommand)]
     Retention(retention::Command),
+    /// Show each tenant's appended, retained and stored bytes
+    Usage(usage::Arguments),
+    /// Set or list the limits on what tenants append
+    #[command(subcommand)]
+    Limit(limits::Command),
     /// Read and write pages
     #[command(subcommand)]
     Page(page::Command),
@@ -102,6 +109,8 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => run_client(status::run_command(arguments)),
         Command::Timeline(command) => run_client(timeline::run_command(command)),
         Command::Retention(command) => run_client(retention::run_command(command)),
+        Command::Usage(arguments) => run_client(usage::run_command(arguments)),
+        Command::Limit(command) => run_client(limits::run_command(command)),
         Command::Page(command) => run_client(page::run_command(command)),
         Command::Postgres(command) => postgres::run_command(*command),
         Command::Certs(command) => run_client(certs::run_command(command)),

@@ -64,6 +64,10 @@ impl LogNode {
             context.save_metadata();
         }
         context.apply_catalog_generations(catalog);
+        context
+            .admission
+            .tenants
+            .apply_catalog(catalog, &context.holds.catalog);
         context.holds.catalog = catalog.clone();
         let previous = self.applied_catalog.take();
         // A cached catalog can be older than the disk.
@@ -171,7 +175,9 @@ impl LogNode {
         let timelines = if let Some(previous) = previous {
             let specs = catalog.iter_changed_specs(previous);
             let own_specs = specs.filter(|spec| spec.membership.contains(node));
-            own_specs.map(|spec| spec.id).collect()
+            let mut reported = catalog.list_settlement_changes(previous);
+            reported.retain(|timeline| self.deleted_replicas.contains_key(timeline));
+            own_specs.map(|spec| spec.id).chain(reported).collect()
         } else {
             let mut timelines = self
                 .hibernating
@@ -251,6 +257,7 @@ impl LogNode {
     /// Makes the replica of `timeline` match `applied_catalog`. It is idempotent.
     fn apply_timeline(&mut self, timeline: TimelineId) {
         self.track_ingestion(timeline);
+        self.release_deleted_replica(timeline);
         if let (Some(record), Some(catalog)) =
             (self.hibernating.get_record(timeline), &self.applied_catalog)
         {
@@ -290,9 +297,8 @@ impl LogNode {
                     return;
                 }
                 let replica = self.replicas.remove_replica(timeline);
-                replica
-                    .expect("the table has the replica")
-                    .delete_replica(context);
+                self.discard_replica(replica.expect("the table has the replica"));
+                return self.context.save_metadata();
             }
             (Some(spec), Some(replica))
                 if replica.spec.membership.version >= spec.membership.version =>

@@ -74,6 +74,7 @@ impl LogNode {
             hibernating: Default::default(),
             applied_catalog: None,
             outdated: Default::default(),
+            deleted_replicas: Default::default(),
             catalog_batch_id: metadata.catalog_batch_id,
             deferred_reports: Default::default(),
             sweep: Sweep::default(),

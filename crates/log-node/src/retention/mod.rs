@@ -4,7 +4,7 @@ mod commit_times;
 mod expirer;
 mod service;
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -16,8 +16,7 @@ use walbroker_remote_store::CatalogClient;
 
 use self::commit_times::{TimeMessage, get_unix_millis, record_commit_times};
 use self::service::RetentionService;
-
-type Query = Box<dyn FnOnce(&LogNode) + Send>;
+use crate::queries::{NodeQueries, Query};
 
 /// What the tasks and the service share.
 #[derive(Clone)]
@@ -27,23 +26,6 @@ struct Retention {
     transport: Transport,
     queries: NodeQueries,
     times: mpsc::UnboundedSender<TimeMessage>,
-}
-
-/// Reads the state machine from another task.
-#[derive(Clone)]
-pub(crate) struct NodeQueries(mpsc::Sender<Query>);
-
-impl NodeQueries {
-    /// Runs `query` at one of the event loop's next ticks. Returns `None` once that loop has ended.
-    pub(crate) async fn query_node<T: Send + 'static>(
-        &self,
-        query: impl FnOnce(&LogNode) -> T + Send + 'static,
-    ) -> Option<T> {
-        let (sender, receiver) = oneshot::channel();
-        let query = Box::new(move |node: &LogNode| _ = sender.send(query(node)));
-        self.0.send(query).await.ok()?;
-        receiver.await.ok()
-    }
 }
 
 /// The event loop's end of the channels.
@@ -68,7 +50,7 @@ impl RetentionHooks {
         transport: Transport,
         shutdown: CancellationToken,
     ) -> (Self, RetentionServer<RetentionService>, JoinHandle<()>) {
-        let (queries, query_receiver) = mpsc::channel(Self::MAX_QUERY_COUNT);
+        let (queries, query_receiver) = NodeQueries::create_channel(Self::MAX_QUERY_COUNT);
         let (archived_timelines, timeline_receiver) = mpsc::unbounded_channel();
         let (times, time_receiver) = mpsc::unbounded_channel();
         let store = catalog.get_store().clone();
@@ -77,7 +59,7 @@ impl RetentionHooks {
             node,
             catalog,
             transport,
-            queries: NodeQueries(queries),
+            queries,
             times: times.clone(),
         };
         let expirer = retention.clone().expire_by_age(timeline_receiver);

@@ -35,3 +35,4 @@ mod security;
 mod signals;
 mod storage_faults;
 pub mod support;
+mod tenants;

@@ -167,6 +167,11 @@ impl Simulation {
                 ));
             }
         }
+        if let Some((timeline, _)) = (world.catalog.iter_unsettled_deletions())
+            .find(|(_, entry)| entry.membership.iter_nodes().all(is_running))
+        {
+            return Some(format!("the deletion of {timeline} is not settled"));
+        }
         let mut specs = world.catalog.iter_timelines();
         if let Some(problem) = specs.find_map(|spec| self.find_superseded_partial(&spec)) {
             return Some(problem);

@@ -11,6 +11,7 @@ mod retention;
 mod seals;
 mod streaming;
 mod uploads;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -37,6 +37,8 @@ pub(crate) struct LogNodeProcess {
     catalog: CatalogFollower,
     stream_epochs: StreamEpochs,
     unconfirmed_reads: UnconfirmedReads,
+    /// When the node next reports the ends of its deleted replicas.
+    report_time: Instant,
     has_exited: bool,
 }
 
@@ -100,6 +102,7 @@ impl LogNodeProcess {
             catalog: CatalogFollower::new(catalog),
             stream_epochs: StreamEpochs::default(),
             unconfirmed_reads: UnconfirmedReads::default(),
+            report_time: environment.now,
             has_exited: false,
         }
     }
@@ -115,10 +118,23 @@ impl LogNodeProcess {
         if let Some(retention) = &mut self.retention {
             retention.handle_tick(environment, &self.node);
         }
+        self.report_deleted_ends(environment);
         self.progress.handle_tick(environment);
         self.catalog.handle_tick(environment);
         self.node
             .handle_tick(now, environment.world.get_disk_usage(id));
+    }
+
+    fn report_deleted_ends(&mut self, environment: &mut Environment<'_>) {
+        let node = environment.id.node;
+        let timelines = self.catalog.current.iter_awaited_ends(node);
+        let ends = Vec::from_iter(timelines.filter_map(|id| self.node.find_deleted_end(id)));
+        if !ends.is_empty() && environment.now >= self.report_time {
+            self.report_time = environment.now + Duration::from_secs(1);
+            let changes = vec![walbroker_catalog::Change::ReportDeletedEnds { node, ends }];
+            (environment.world)
+                .send_store_request(environment.id, StoreRequest::CommitChanges(changes));
+        }
     }
 
     fn handle_packet(&mut self, environment: &mut Environment<'_>, socket: Socket, packet: Packet) {

@@ -30,4 +30,5 @@ mod trimming;
 mod unequal_budgets;
 mod unreadable_bytes;
 mod uploads;
+mod usage;
 mod verification;

@@ -1,4 +1,4 @@
-//! `timeline create`, `list`, `set-consumer` and `delete`, which need only the catalog.
+//! `timeline create`, `list` and `set-consumer`, which need only the catalog.
 
 use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
@@ -16,7 +16,7 @@ use crate::catalog::{ListingArguments, open_catalog_as_administrator};
 use crate::output::{OutputArguments, format_optional, format_table, write_output};
 
 /// The command then needs about 45 MiB.
-const PAGE_TIMELINE_COUNT: usize = 25_000;
+pub(super) const PAGE_TIMELINE_COUNT: usize = 25_000;
 
 #[derive(clap::Args)]
 #[group(id = "consumer", multiple = false)]
@@ -70,20 +70,6 @@ pub(crate) struct ListArguments {
     limit: Option<usize>,
     #[command(flatten)]
     listing: ListingArguments,
-    #[command(flatten)]
-    output: OutputArguments,
-}
-
-#[derive(clap::Args)]
-pub(crate) struct DeleteArguments {
-    /// Ids of the timelines, which are deleted atomically
-    #[arg(required = true)]
-    timelines: Vec<TimelineId>,
-    /// Delete a PostgreSQL timeline that has a successor; base backups taken on it become useless
-    #[arg(long)]
-    discard_predecessor: bool,
-    #[command(flatten)]
-    client: ClientSettings,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -271,30 +257,4 @@ pub(super) async fn set_consumer(arguments: SetConsumerArguments) -> anyhow::Res
         Some(node) => format!("the consumer is {node}"),
         None => "there is no consumer".to_owned(),
     })
-}
-
-pub(super) async fn delete_timelines(mut arguments: DeleteArguments) -> anyhow::Result<()> {
-    arguments.timelines.sort_unstable();
-    arguments.timelines.dedup();
-    let build_change = if arguments.discard_predecessor {
-        Change::DeletePredecessor
-    } else {
-        Change::DeleteTimeline
-    };
-    // A successor has a higher id than its predecessor, and must be deleted first.
-    let timelines = arguments.timelines.iter().rev().copied();
-    open_catalog_as_administrator(&arguments.client)
-        .await?
-        .commit_unconditionally(timelines.map(build_change).collect())
-        .await?;
-    arguments
-        .output
-        .print_value(&json!({"deleted": arguments.timelines}), |_| {
-            arguments
-                .timelines
-                .iter()
-                .map(|id| format!("deleted {id}"))
-                .collect::<Vec<_>>()
-                .join("\n")
-        })
 }

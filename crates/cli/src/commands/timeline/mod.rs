@@ -3,6 +3,7 @@
 mod branch;
 mod catalog;
 mod data;
+mod deletion;
 mod diagnosis;
 mod expiry;
 mod holds;
@@ -46,8 +47,8 @@ pub(crate) enum Command {
     /// Give up the log below an LSN and delete its segments, irreversibly
     Expire(expiry::Arguments),
     /// Delete timelines and all their data that no branch reads, irreversibly
-    Delete(catalog::DeleteArguments),
-    /// List the timelines that retain or lag the most
+    Delete(deletion::Arguments),
+    /// List the timelines or tenants that retain, lag or write the most
     Top(top::Arguments),
     /// Resume timelines that have stopped because their replicas may lack committed bytes
     Repair(repair::Arguments),
@@ -77,7 +78,7 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::SetConsumer(arguments) => catalog::set_consumer(arguments).await,
         Command::Hold(command) => holds::run_command(command).await,
         Command::Expire(arguments) => expiry::expire_log(arguments).await,
-        Command::Delete(arguments) => catalog::delete_timelines(arguments).await,
+        Command::Delete(arguments) => deletion::delete_timelines(arguments).await,
         Command::Repair(arguments) => repair::repair_timeline(arguments).await,
         Command::Top(arguments) => top::print_ranking(arguments).await,
     }

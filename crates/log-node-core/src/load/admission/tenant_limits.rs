@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use walbroker_catalog::{Catalog, LimitScope, TenantLimit};
 use walbroker_core::flow::{FairQueue, TokenBucket};
 use walbroker_core::protocol::Refusal;
 use walbroker_core::{Instant, TenantId, TimelineId};
@@ -26,7 +27,7 @@ const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest wait for a timeline's lead. Repaying a whole burst at once could outlast its writer's timeout.
 const MAX_LEAD_DELAY: Duration = Duration::from_secs(3);
 
-/// The limits in bytes per second. By default there is none.
+/// The limits of a node's settings, in bytes per second. By default there is none.
 #[derive(Clone, Debug, Default)]
 pub struct TenantLimits {
     /// The limit of each tenant that has none of its own.
@@ -37,15 +38,43 @@ pub struct TenantLimits {
 #[derive(Debug, Default)]
 pub(crate) struct TenantBuckets {
     pub(crate) limits: TenantLimits,
+    /// A copy of the catalog's, whose own lookup is too slow for each append.
+    catalog_limits: FxHashMap<LimitScope, TenantLimit>,
     buckets: FxHashMap<TenantId, TenantBucket>,
 }
 
 impl TenantBuckets {
+    /// Applies the limits that differ from `previous`. Their tenants start with a full bucket.
+    pub(crate) fn apply_catalog(&mut self, catalog: &Catalog, previous: &Catalog) {
+        for (scope, limit) in catalog.list_limit_changes(previous) {
+            match limit {
+                Some(limit) => self.catalog_limits.insert(scope, limit),
+                None => self.catalog_limits.remove(&scope),
+            };
+            match scope {
+                LimitScope::Default => self.buckets.clear(),
+                LimitScope::Tenant(tenant) => drop(self.buckets.remove(&tenant)),
+            }
+        }
+    }
+
+    /// The narrower scope decides, and within a scope the catalog.
+    #[inline]
+    fn find_rate(&self, tenant: TenantId) -> Option<u64> {
+        let find_limit = |scope, setting: Option<NonZeroU64>| match self.catalog_limits.get(&scope)
+        {
+            Some(limit) => Some(limit.write_bytes_per_second),
+            None => setting.map(|rate| Some(rate.get())),
+        };
+        let own_setting = self.limits.tenant_rates.get(&tenant).copied();
+        find_limit(LimitScope::Tenant(tenant), own_setting)
+            .or_else(|| find_limit(LimitScope::Default, self.limits.default_rate))?
+    }
+
     /// Returns `None` if `tenant` has no limit.
     #[inline]
     pub(crate) fn find_bucket(&mut self, tenant: TenantId) -> Option<&mut TenantBucket> {
-        let own_rate = self.limits.tenant_rates.get(&tenant).copied();
-        let bytes_per_second = own_rate.or(self.limits.default_rate)?.get();
+        let bytes_per_second = self.find_rate(tenant)?;
         let bucket = self.buckets.entry(tenant).or_default();
         (bucket.tenant, bucket.bytes_per_second) = (tenant, bytes_per_second);
         Some(bucket)
