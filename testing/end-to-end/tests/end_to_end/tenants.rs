@@ -59,7 +59,7 @@ impl Fixture {
     async fn create_timeline(&self, tenant: u32, byte_count: usize) -> TimelineId {
         let flags = [
             format!("--tenant={tenant}"),
-            format!("--segment-size={SEGMENT_BYTES}"),
+            format!("--segment-size={SEGMENT_BYTES}B"),
             format!("--start-lsn={SEGMENT_BYTES}"),
         ];
         let arguments = [

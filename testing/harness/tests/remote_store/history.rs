@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use walbroker_catalog::chain::{LinkMessage, LinkPeer, StoredBatch};
-use walbroker_catalog::{CatalogError, MAX_TOMBSTONE_COUNT};
+use walbroker_catalog::{CatalogError, Change, DeletedEnd, MAX_TOMBSTONE_COUNT};
 use walbroker_core::{NodeId, SegmentIndex, TimelineId};
 use walbroker_harness::faults::disk::snapshot_directory;
 use walbroker_harness::polling::wait_with_timeout;
@@ -23,6 +23,23 @@ async fn churn_timelines(administrator: &CatalogClient, ids: std::ops::Range<u12
         .unwrap();
     let timelines = Vec::from_iter(ids.map(TimelineId::from));
     administrator.delete_timelines(&timelines).await.unwrap();
+}
+
+/// Reports the end of each deleted replica, as running log nodes do.
+async fn settle_deletions(administrator: &CatalogClient) {
+    let catalog = administrator.get_catalog();
+    let build_end = |timeline| DeletedEnd {
+        timeline,
+        ..DeletedEnd::default()
+    };
+    let reports = catalog.iter_nodes().map(|node| Change::ReportDeletedEnds {
+        node: node.id,
+        ends: catalog.iter_awaited_ends(node.id).map(build_end).collect(),
+    });
+    administrator
+        .commit_unconditionally(reports.collect())
+        .await
+        .unwrap();
 }
 
 async fn expect_deleted(client: &CatalogClient, id: u128) {
@@ -93,6 +110,7 @@ async fn archived_tombstones_leave_the_catalog_and_still_apply() {
         churn_timelines(&administrator, 2 * round * count..(2 * round + 1) * count).await;
     }
     assert_eq!(fixture.service.list_objects("catalog/tombstones/").len(), 2);
+    settle_deletions(&administrator).await;
 
     // The second start reads what the first has cached while it caught up.
     for _ in 0..2 {
