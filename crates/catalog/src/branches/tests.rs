@@ -178,7 +178,10 @@ fn deleted_ancestors_keep_only_what_a_live_branch_reads() {
     delete_timeline(&mut catalog, 3);
     assert_eq!(find_ranges(&catalog), [Some(0..2000), None]);
     delete_timeline(&mut catalog, 4);
-    assert_eq!(catalog.to_snapshot().tables, Default::default());
+    let mut tables = catalog.to_snapshot().tables;
+    // They last until the log nodes have reported.
+    tables.unsettled_deletions.clear();
+    assert_eq!(tables, Default::default());
 }
 
 #[test]

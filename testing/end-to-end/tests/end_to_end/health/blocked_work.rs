@@ -117,7 +117,12 @@ async fn lost_segment_that_nobody_reads_is_shown_until_it_returns() {
 
 #[tokio::test]
 async fn stalled_stream_is_shown_only_on_its_own_timeline() {
-    let mut fixture = Fixture::start_with_settings(|settings| settings.log_node_count = 6).await;
+    let mut fixture = Fixture::start_with_settings(|settings| {
+        settings.log_node_count = 6;
+        // A timeline that hibernates has no stream.
+        settings.log_node_arguments = vec!["--hibernation-delay=24h".into()];
+    })
+    .await;
     let client = fixture.cluster.connect_client().await;
     let requests = [[1, 2, 3], [4, 5, 6]].map(|ids| TimelineRequest {
         members: Some(ids.map(NodeId)),
