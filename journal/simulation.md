@@ -122,3 +122,8 @@ By 0.3.0 the tests ran 48 seeds that had once failed. Their schedules had shifte
 reached their fixes. The fixed branches now have coverage marks (`core::coverage`), and a test runs further seeds until each is
 reached. It fails if 19,000 seeds miss one. The rarest was reached five times in 4,000 seeds. A mark shows that the branch ran, and
 not that the seed would fail without it. The 48 seeds still run as well.
+
+## Hibernation in directed tests
+
+Giving directed tests the production delay of 30 s first changed nothing, and all passed: the operator read a replica five times a second, so none was ever idle. It now stops reading
+5 s after the last fault, closed session or unread commit. Reads beside faults are as frequent as before, and random runs keep their schedules.

@@ -5,23 +5,30 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use walbroker_catalog::Change;
 use walbroker_catalog::fleet::UploadBarrier;
+use walbroker_catalog::{Change, TimelineSpec};
 use walbroker_core::links::Links;
 use walbroker_core::protocol::{Read, ReplyBody, RequestBody, Response};
 use walbroker_core::{FormatLevel, Lsn, MembershipVersion, NodeId, TimelineId};
+use walbroker_log_node_core::DEFAULT_HIBERNATION_DELAY;
 
 use super::reader::ReaderDriver;
 use super::sessions::SessionPool;
 use super::{Environment, Input, Process};
+use crate::network::Packet;
 use crate::world::World;
 use crate::{Fault, LOG_NODES, SEGMENT_BYTES};
+
+/// How long the operator reads a healthy fleet after its last change, if replicas hibernate as in production.
+const IDLE_READ_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) struct OperatorProcess {
     links: Links,
     sessions: SessionPool,
     reader: ReaderDriver,
     barriers: BTreeMap<(TimelineId, MembershipVersion), UploadBarrier>,
+    /// The last time of a fault, a closed session or an unread commit.
+    activity_time: Duration,
 }
 
 impl World {
@@ -44,6 +51,7 @@ impl OperatorProcess {
             sessions: SessionPool::for_client(),
             reader: ReaderDriver::new(),
             barriers: BTreeMap::new(),
+            activity_time: Duration::ZERO,
         }
     }
 
@@ -52,7 +60,23 @@ impl OperatorProcess {
         self.reader.read_lsns.get(&timeline).copied()
     }
 
-    fn send_requests(&mut self, world: &mut World) {
+    /// Returns whether to read now. Constant reads would keep every replica awake. With the short
+    /// delays of random runs, replicas hibernate between them.
+    fn update_activity(&mut self, world: &World) -> bool {
+        let is_unread = |spec: TimelineSpec| {
+            self.get_read_lsn(spec.id) != Some(world.get_committed_lsn(spec.id))
+                || spec.membership.replacement.is_some()
+        };
+        if world.settings.log_node.hibernation_delay != Some(DEFAULT_HIBERNATION_DELAY)
+            || !world.faults.is_empty()
+            || world.catalog.iter_timelines().any(is_unread)
+        {
+            self.activity_time = world.now;
+        }
+        world.now - self.activity_time < IDLE_READ_DURATION
+    }
+
+    fn send_requests(&mut self, world: &mut World, is_reading: bool) {
         let upgrade_time = world.settings.format_upgrade_time;
         if upgrade_time.is_some_and(|time| world.now >= time) {
             world.upgrade_formats();
@@ -63,7 +87,8 @@ impl OperatorProcess {
                     .send_request(replacement.joining, spec.id, RequestBody::GetState);
             }
         }
-        if let Some(spec) = world.catalog.iter_timelines().choose(&mut world.rng)
+        if is_reading
+            && let Some(spec) = world.catalog.iter_timelines().choose(&mut world.rng)
             && let Some(node) = spec.membership.iter_nodes().choose(&mut world.rng)
         {
             let end_lsn = world.get_committed_lsn(spec.id);
@@ -132,12 +157,16 @@ impl Process for OperatorProcess {
             return self.reader.handle_input(environment, input);
         }
         let is_tick = !matches!(input, Input::Packet(..));
+        if matches!(&input, Input::Packet(_, packet) if !matches!(packet, Packet::Responses(_))) {
+            self.activity_time = environment.world.now;
+        }
         let responses = self
             .sessions
             .collect_responses(environment, input, &mut self.links);
         if is_tick {
+            self.reader.is_searching = self.update_activity(environment.world);
             self.reader.handle_input(environment, Input::Tick);
-            self.send_requests(environment.world);
+            self.send_requests(environment.world, self.reader.is_searching);
         }
         for (node, response) in responses {
             self.handle_response(environment, node, response);

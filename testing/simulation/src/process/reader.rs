@@ -37,6 +37,7 @@ pub(super) struct ReaderDriver {
     pub(super) sessions: SessionPool,
     /// The end of each timeline's last complete read.
     pub(super) read_lsns: BTreeMap<TimelineId, Lsn>,
+    pub(super) is_searching: bool,
     reader: Reader,
     catalog: Rc<Catalog>,
     search_count: usize,
@@ -48,6 +49,7 @@ impl ReaderDriver {
         Self {
             sessions: SessionPool::for_client(),
             read_lsns: BTreeMap::new(),
+            is_searching: true,
             reader: Reader::new(TIMEOUT),
             catalog: Rc::default(),
             search_count: 0,
@@ -62,7 +64,9 @@ impl ReaderDriver {
                 .handle_packet(environment, socket, packet, handle_event);
         } else {
             self.sessions.handle_tick(environment, handle_event);
-            self.start_search(environment);
+            if self.is_searching {
+                self.start_search(environment);
+            }
         }
         self.reader
             .advance_operations(environment.now, &self.catalog);

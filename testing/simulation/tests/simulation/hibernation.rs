@@ -303,3 +303,15 @@ fn writer_that_a_seal_has_superseded_keeps_no_replica_awake() {
     simulation.check_hibernation();
     assert!(!simulation.has_writer(WRITER, TIMELINE));
 }
+
+#[test]
+fn idle_timeline_of_a_directed_test_hibernates_as_in_production() {
+    let mut simulation = start_scenario(0);
+    simulation.commit_bytes(100);
+    simulation.wait_until(45, |simulation| {
+        let mut nodes = MEMBERS.into_iter();
+        nodes.all(|node| simulation.is_hibernating(node, TIMELINE))
+    });
+    simulation.commit_bytes(SEGMENT_BYTES);
+    simulation.check_convergence();
+}

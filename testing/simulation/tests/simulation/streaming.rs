@@ -113,7 +113,10 @@ fn silent_source_stalls_delivery_for_under_100_ms() {
 
 #[test]
 fn idle_session_keeps_its_source_until_that_fails() {
-    let mut simulation = start_scenario(0);
+    // A hibernating timeline has no source.
+    let mut settings = SimulationSettings::default();
+    settings.log_node.hibernation_delay = None;
+    let mut simulation = start_scenario_with(settings);
     let end_lsn = simulation.commit_bytes(100) + 100;
     simulation.run_seconds(60);
     assert_eq!(count_source_changes(&simulation), 0);
