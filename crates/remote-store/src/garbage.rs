@@ -91,14 +91,13 @@ impl CatalogClient {
         let had_pending_upload = store.get_pending_uploads().contains(timeline);
         let deletion = async {
             position_check.await?;
-            // A restart can restore a sweep before the catalog has its deletion, and the last branches.
-            if sweep.garbage == Garbage::DeletedTimeline(timeline)
-                && catalog.get_scope() == CatalogScope::All
-                && !(store.load_tombstones(&catalog, vec![timeline]).await?).is_deleted(timeline)
+            let garbage = sweep.garbage;
+            if !garbage.is_confirmed_by(&catalog)
+                && !garbage.is_confirmed_by(&store.load_tombstones(&catalog, vec![timeline]).await?)
             {
                 return Ok(None);
             }
-            Ok::<_, Arc<StoreError>>(Some(store.delete_garbage(&catalog, sweep.garbage).await?))
+            Ok::<_, Arc<StoreError>>(Some(store.delete_garbage(&catalog, garbage).await?))
         };
         let outcome = match deletion.await {
             Ok(None) => SweepOutcome::Failed,

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use walbroker_catalog::{Batch, Catalog, TimelineSpec};
+use walbroker_catalog::{Batch, Catalog, CatalogScope, TimelineSpec};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::storage::MAX_PUT_DELAY;
 use walbroker_core::{Instant, NodeId, TimelineId};
@@ -44,6 +44,18 @@ impl Garbage {
     pub fn get_timeline(self) -> TimelineId {
         let (Self::DeletedTimeline(timeline) | Self::ExpiredLog(timeline)) = self;
         timeline
+    }
+
+    /// Returns whether a sweep may use `catalog`, which has the timeline's tombstone if that is archived.
+    /// A restart can restore a sweep beside a catalog that lacks the deletion, and the last branches.
+    pub fn is_confirmed_by(self, catalog: &Catalog) -> bool {
+        match self {
+            // No other scope holds tombstones.
+            Self::DeletedTimeline(timeline) => {
+                catalog.is_deleted(timeline) || catalog.get_scope() != CatalogScope::All
+            }
+            Self::ExpiredLog(_) => true,
+        }
     }
 }
 

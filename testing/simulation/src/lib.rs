@@ -10,6 +10,7 @@
 //! cargo run --profile simulation --example simulate -- --first-seed 17 --trace
 //! ```
 
+mod branches;
 mod checker;
 mod coverage;
 mod disk;
@@ -32,6 +33,7 @@ mod verification;
 mod world;
 
 pub use self::partials::PartialBackup;
+pub use branches::BranchPlan;
 pub use coverage::Coverage;
 pub use faults::{DiskLoss, Fault, Shutdown};
 pub use gateway_clients::{ClientAction, ClientId};
@@ -41,8 +43,9 @@ pub use host::{
 };
 pub use machines::ReplacedMachine;
 pub use random::{
-    FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, GATEWAY_SEEDS, HIBERNATION_SEED_BIT,
-    RETENTION_SEED_BIT, SUBSCRIBER_SEEDS, SeedResults, ZONE_SEED_BIT, run_seed, run_seeds,
+    BRANCH_SEED_BIT, FIRST_PAGE_MEMORY_SEED, FIRST_STORE_FAULT_SEED, GATEWAY_SEEDS,
+    HIBERNATION_SEED_BIT, RETENTION_SEED_BIT, SUBSCRIBER_SEEDS, SeedResults, ZONE_SEED_BIT,
+    run_seed, run_seeds,
 };
 pub use simulation::{Simulation, SimulationSettings};
 pub use startup::StartupStep;

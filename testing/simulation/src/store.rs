@@ -308,15 +308,15 @@ impl World {
                     .get(&plan.timeline)?
                     .read_range(range.clone())?,
                 ReadPart::Segment(range) => {
-                    let segment = self
-                        .store
-                        .segments
-                        .get(&(plan.timeline, SegmentIndex(range.start.0 / SEGMENT_BYTES)))?;
+                    let index = SegmentIndex(range.start.0 / SEGMENT_BYTES);
+                    let catalog = &self.node_catalogs[&node];
+                    let key = crate::branches::find_segment_key(catalog, plan.timeline, index);
+                    let segment = self.store.segments.get(&key)?;
                     &segment[(range.start.0 % SEGMENT_BYTES) as usize..]
                         [..(range.end - range.start) as usize]
                 }
                 ReadPart::Partial(range) => {
-                    partial_data = self.read_partial_range(plan.timeline, range.clone())?;
+                    partial_data = self.read_stored_range(node, plan.timeline, range.clone())?;
                     &partial_data
                 }
                 ReadPart::Tail { .. } => unreachable!("no simulated disk refers to a tail object"),
@@ -370,8 +370,9 @@ impl World {
                 .filter(|data| self.is_committed(timeline, lsn, data))
         })?;
         self.coverage.count_path("partial.fetched");
-        if self.find_store_fault(node).is_none() {
-            self.store_partial_range(timeline, lsn, &data);
+        let own_lsn = self.get_fork_lsn(timeline).max(lsn);
+        if self.find_store_fault(node).is_none() && own_lsn < plan.range.end {
+            self.store_partial_range(timeline, own_lsn, &data.slice((own_lsn - lsn) as usize..));
         }
         Some(data)
     }

@@ -52,6 +52,8 @@ pub(crate) struct World {
     pub(crate) catalog: Rc<Catalog>,
     /// The earlier versions since the last restore, which false 404s can pass off as the latest.
     pub(crate) earlier_catalogs: Vec<Rc<Catalog>>,
+    /// The catalog of each log node's last process, with which its reads find their objects.
+    pub(crate) node_catalogs: BTreeMap<NodeId, Rc<Catalog>>,
     pub(crate) segment_times: SegmentTimes,
     pub(crate) history: History,
     pub(crate) coverage: Coverage,
@@ -72,6 +74,7 @@ impl World {
             relocated_processes: HashMap::new(),
             catalog: Rc::new(Catalog::new(1.into())),
             earlier_catalogs: Vec::new(),
+            node_catalogs: BTreeMap::new(),
             segment_times: SegmentTimes::new(),
             history: History::default(),
             coverage: Coverage::default(),

@@ -107,7 +107,10 @@ impl Catalog {
         let range = segment_size.get_range(index);
         self.get_branch(timeline)
             .filter(|branch| range.end <= branch.fork_lsn)
-            .and_then(|_| self.find_source(timeline, range.start))
+            .and_then(|_| {
+                self.iter_sources(timeline)
+                    .find(|it| it.source_lsn <= range.start)
+            })
             .map_or(timeline, |branch| branch.source)
     }
 
@@ -143,12 +146,6 @@ impl Catalog {
     fn iter_sources(&self, timeline: TimelineId) -> impl Iterator<Item = Branch> {
         let get_next = |branch: &Branch| self.get_branch(branch.source);
         std::iter::successors(self.get_branch(timeline), get_next)
-    }
-
-    /// Returns the entry that locates the byte at `lsn`, which `timeline` has inherited.
-    fn find_source(&self, timeline: TimelineId, lsn: Lsn) -> Option<Branch> {
-        self.iter_sources(timeline)
-            .find(|branch| branch.source_lsn <= lsn)
     }
 
     /// Returns the parent.
@@ -219,7 +216,11 @@ impl Catalog {
             return (parent.id, fork_lsn);
         }
         if fork_lsn <= parent.start_lsn {
-            let branch = self.find_source(parent.id, Lsn(fork_lsn.0 - 1));
+            // A later ancestor may have a copy of the byte, and would be pinned without need.
+            let branch = self.iter_sources(parent.id).find(|branch| {
+                let origin = self.get_branch(branch.source);
+                origin.is_none_or(|origin| origin.fork_lsn < fork_lsn)
+            });
             let branch = branch.expect("an entry locates each readable byte below start_lsn");
             return (branch.source, branch.source_lsn);
         }

@@ -128,8 +128,13 @@ impl Storage {
                 }
             };
         let partials = self.remote.get_partials(timeline, plan.segment_size);
+        // A branch's inherited bytes are read from an ancestor's objects only.
+        let branch = catalog.get_branch(timeline);
+        let lsn = branch.map_or(range.start, |it| it.fork_lsn.clamp(range.start, range.end));
+        let own_data = data.slice((lsn - range.start) as usize..);
         if is_not_found(&error)
-            && let Err(error) = partials.store_range(range.start, data.clone()).await
+            && !own_data.is_empty()
+            && let Err(error) = partials.store_range(lsn, own_data).await
         {
             tracing::warn!(%timeline, %error, "cannot replace a lost partial segment");
         }

@@ -54,6 +54,7 @@ define_scenario_tests! {
     promises_hold_under_random_faults: "mixed",
     clients_of_gateways_lose_and_repeat_no_record: "gateway-loss",
     #[ignore] compressed_segments_keep_the_promises_under_random_faults: "compressed-segments",
+    #[ignore] branches_keep_their_bytes_under_random_faults: "branches",
     #[ignore] log_expires_safely_under_random_faults: "retention",
     #[ignore] stalls_are_measured_when_a_whole_rack_fails: "rack-loss",
     #[ignore] timelines_wake_and_are_created_while_a_zone_fails: "region-slice",

@@ -112,6 +112,8 @@ pub(super) struct TimelineEvidence {
     pub(super) puts: Vec<SegmentPut>,
     /// When the store deleted each segment.
     pub(super) segment_deletions: Vec<(SegmentIndex, Micros)>,
+    /// The steps of each descendant, in order.
+    pub(super) branches: BTreeMap<u32, Vec<(Micros, crate::history::BranchStep)>>,
     pub(super) retention_steps: Vec<(Micros, RetentionStep)>,
     pub(super) alarms: Vec<(NodeId, String)>,
     pub(super) final_replicas: Vec<(NodeId, Option<Progress>)>,

@@ -60,7 +60,14 @@ impl<'a> LogModel<'a> {
 
     /// Returns the checksum of the bytes in `range`, or `None` if it extends beyond the log.
     pub(super) fn compute_checksum(&mut self, range: Range<Lsn>) -> Option<u32> {
-        if range.end > self.end_lsn {
+        self.generate_bytes(range).map(compute_checksum)
+    }
+
+    /// Returns the bytes in `range`, or `None` if it extends beyond the log.
+    pub(super) fn generate_bytes(&mut self, range: Range<Lsn>) -> Option<&[u8]> {
+        if range.is_empty() {
+            return (range.end <= self.end_lsn).then_some(&[]);
+        } else if range.end > self.end_lsn {
             return None;
         }
         let first_index = self
@@ -73,9 +80,7 @@ impl<'a> LogModel<'a> {
             self.buffer.truncate((frame.lsn - base_lsn) as usize);
             frame.encode_into(&mut self.scratch, &mut self.buffer);
         }
-        Some(compute_checksum(
-            &self.buffer[(range.start - base_lsn) as usize..(range.end - base_lsn) as usize],
-        ))
+        Some(&self.buffer[(range.start - base_lsn) as usize..(range.end - base_lsn) as usize])
     }
 
     /// Returns the number and LSN of each of `pages` whose checksum differs from the model's.

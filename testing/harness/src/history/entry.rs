@@ -57,6 +57,27 @@ pub enum Observation {
     /// A page read that started with the acknowledgement of its `min_lsn`.
     Probe(Read),
     Retention(RetentionStep),
+    /// A step of the descendant with this number.
+    Branch(u32, BranchStep),
+}
+
+/// What a client observed on a branch. Its own bytes are a function of its number and their LSN.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BranchStep {
+    /// The creation has succeeded `latency` after it was due.
+    Created {
+        /// `None` for the planned timeline itself.
+        parent: Option<u32>,
+        fork_lsn: Lsn,
+        /// `None` if the request was for the end of the log.
+        requested_lsn: Option<Lsn>,
+        latency: Micros,
+    },
+    Acknowledged(Lsn),
+    /// A hold keeps the log from this LSN on, until the branch's deletion.
+    Held(Lsn),
+    /// The final read ends at the end of the committed log.
+    Read(Read),
 }
 
 /// What permits or forbids an expiry, and its result.

@@ -19,7 +19,9 @@ mod run;
 use std::time::Duration;
 
 pub use clock::{CLOCK_FILE, ClockMap, ClockSample};
-pub use entry::{AppendFailure, Entry, FailureCause, Observation, Read, ReadResult, RetentionStep};
+pub use entry::{
+    AppendFailure, BranchStep, Entry, FailureCause, Observation, Read, ReadResult, RetentionStep,
+};
 pub use file::{HistoryWriter, read_history};
 pub use run::{
     LinkTraffic, Manifest, Placement, RUN_EVENT_FILE, ResourceSample, RunEvent, StoreUsage,

@@ -135,3 +135,9 @@ impl Frame {
             .expect("the data lies inside a page");
     }
 }
+
+/// Returns what the branch `number` appends in `range`. No two branches agree on it.
+pub(crate) fn generate_branch_bytes(number: u32, range: Range<Lsn>) -> Vec<u8> {
+    let lsns = range.start.0..range.end.0;
+    lsns.map(|lsn| mix_seed(number.into(), lsn) as u8).collect()
+}

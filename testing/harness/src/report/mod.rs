@@ -70,6 +70,13 @@ pub struct ClientReport {
     /// From when a timeline's creation was due until its first record was acknowledged.
     pub creation_to_commit_p99_ms: Option<f64>,
     pub creation_to_commit_in_faults_p99_ms: Option<f64>,
+    pub branches_created: u64,
+    /// From when a branch was due until its creation returned, outside faults.
+    pub branch_creation_p50_ms: Option<f64>,
+    pub branch_creation_p99_ms: Option<f64>,
+    pub branch_read_p50_ms: Option<f64>,
+    pub branch_read_p99_ms: Option<f64>,
+    pub inherited_bytes_read: u64,
     pub log_reads: u64,
     pub page_reads: u64,
     pub reads_failed: u64,

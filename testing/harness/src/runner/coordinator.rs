@@ -165,6 +165,7 @@ impl Coordinator {
                 faults,
                 self.run_churn(),
                 self.run_retention(),
+                self.run_branches(),
                 self.run_creations(),
                 self.report_totals(self.settings.totals_interval).map(Ok)
             )?;

@@ -1,5 +1,6 @@
 //! Runs a scenario on real processes and records its evidence.
 
+mod branches;
 mod changes;
 mod coordinator;
 mod effects;

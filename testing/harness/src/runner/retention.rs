@@ -70,7 +70,7 @@ impl Coordinator {
     }
 
     /// Returns an LSN that was readable a moment ago, or zero.
-    async fn draw_lsn(&self, timeline: TimelineId, random: &mut SmallRng) -> Lsn {
+    pub(super) async fn draw_lsn(&self, timeline: TimelineId, random: &mut SmallRng) -> Lsn {
         let start_lsn = self.client.get_archive_start_lsn(timeline).await;
         let end_lsn = self.client.get_reader().get_commit_lsn(timeline).await;
         match (start_lsn, end_lsn) {

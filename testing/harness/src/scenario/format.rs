@@ -43,6 +43,7 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub random_faults: Option<RandomFaults>,
     pub retention: Option<Retention>,
+    pub branches: Option<Branches>,
     /// Bounds on report keys. A value outside its bounds is a violation.
     pub expect: BTreeMap<String, Bounds>,
 }
@@ -66,9 +67,25 @@ impl Default for Scenario {
             faults: Vec::new(),
             random_faults: None,
             retention: None,
+            branches: None,
             expect: BTreeMap::new(),
         }
     }
+}
+
+/// How timelines are branched during a scenario.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Branches {
+    /// Creations a second.
+    pub rate: f64,
+    /// Each branch is read back and deleted after a random time of up to twice this.
+    #[serde(with = "humantime_serde")]
+    pub lifetime: Duration,
+    /// The mean time between a branch's appends, each of which a read follows. Without it, no branch is
+    /// written, held or branched.
+    #[serde(default, with = "humantime_serde")]
+    pub append_interval: Option<Duration>,
 }
 
 /// How log expires during a scenario.

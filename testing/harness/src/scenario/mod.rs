@@ -13,8 +13,8 @@ mod writer_text;
 pub use change::{ChangeKind, FleetChange};
 pub use fault::{Direction, Fault, FaultKind, RandomFaults};
 pub use format::{
-    Arrival, Bounds, Fleet, LoadSettings, Period, RecordSize, Retention, Scenario, Session, Surge,
-    TimelineClass,
+    Arrival, Bounds, Branches, Fleet, LoadSettings, Period, RecordSize, Retention, Scenario,
+    Session, Surge, TimelineClass,
 };
 pub use parse::{apply_overrides, read_scenario_file};
 pub use schedule::ScheduledFault;

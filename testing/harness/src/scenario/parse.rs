@@ -129,6 +129,13 @@ impl Scenario {
                 "retention.max_age is {max_age:?}: expected whole seconds, and at least one"
             );
         }
+        if let Some(branches) = &scenario.branches {
+            ensure!(
+                (1e-3..=MAX_RATE).contains(&branches.rate),
+                "branches.rate is {}: expected 0.001 to {MAX_RATE}",
+                branches.rate
+            );
+        }
         scenario.validate_references()?;
         Ok(scenario)
     }

@@ -98,6 +98,7 @@ impl Simulation {
 
     fn find_timeline_problem(&self, spec: &TimelineSpec) -> Option<&'static str> {
         let end_lsn = self.get_committed_lsn(spec.id);
+        let has_pages = !self.world.is_branch(spec.id);
         if spec.membership.replacement.is_some() {
             Some("a move is unfinished")
         } else if WRITERS
@@ -105,16 +106,17 @@ impl Simulation {
             .any(|&writer| self.is_writer_waiting(writer, spec.id))
         {
             Some("a writer is waiting")
-        } else if self.get_applied_lsn(spec.id) != Some(end_lsn) {
+        } else if has_pages && self.get_applied_lsn(spec.id) != Some(end_lsn) {
             Some("the page server is behind")
-        } else if PAGE_SERVERS
-            .into_iter()
-            .any(|node| self.is_follower_behind(node, spec))
+        } else if has_pages
+            && PAGE_SERVERS
+                .into_iter()
+                .any(|node| self.is_follower_behind(node, spec))
         {
             Some("the follower is behind")
         } else if self.get_stored_lsn(spec.id) != round_to_segment(end_lsn) {
             Some("a segment is missing")
-        } else if self.get_checkpoint_lsn(spec.id) != end_lsn {
+        } else if has_pages && self.get_checkpoint_lsn(spec.id) != end_lsn {
             Some("the checkpoint is behind")
         } else if self.get_read_lsn(spec.id) != Some(end_lsn) {
             Some("no read has reached the end of the log")

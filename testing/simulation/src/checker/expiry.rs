@@ -7,6 +7,7 @@ use walbroker_catalog::{Catalog, Change, RetentionScope, TimelineSpec};
 use walbroker_core::{Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_node_core::Action;
 
+use crate::branches::find_segment_key;
 use crate::store::StoreRequest;
 use crate::timeline::round_to_segment;
 use crate::world::{Event, World};
@@ -81,6 +82,7 @@ impl World {
         if self.store.segments.remove(&(timeline, index)).is_some() {
             self.coverage.count_path("retention.deleted_segment");
         }
+        self.check_inherited_bytes("a sweep");
     }
 
     /// Checks the effect of `change`, which has produced the current catalog from `previous`.
@@ -99,27 +101,34 @@ impl World {
             let Change::ExpireLog(expiry) = change else {
                 panic!("retention: {change:?} moves the start of {timeline} to {lsn}");
             };
-            let checkpoint_lsn = self.store.manifests[&timeline].lsn;
+            assert!(
+                self.find_inherited_range(timeline)
+                    .is_none_or(|range| lsn <= range.start),
+                "retention: {timeline} expires below {lsn}, past a branch"
+            );
+            let checkpoint_lsn = self.get_released_lsn(timeline);
             assert!(
                 (previous.get_archive_start_lsn(&spec)..=checkpoint_lsn).contains(&lsn),
                 "retention: {timeline} expires below {lsn}, with the checkpoint at {checkpoint_lsn}"
             );
-            let next_segment = (timeline, SegmentIndex(lsn.0 / SEGMENT_BYTES));
+            let next_segment =
+                find_segment_key(previous, timeline, SegmentIndex(lsn.0 / SEGMENT_BYTES));
             assert!(
                 self.store.segments.contains_key(&next_segment),
                 "retention: {timeline} expires below {lsn}, and keeps no stored segment"
             );
             if expiry.age_seconds.is_some() {
-                self.check_age(&spec, lsn);
+                self.check_age(previous, &spec, lsn);
             }
             self.coverage.count_path("retention.expired");
         }
     }
 
-    fn check_age(&mut self, spec: &TimelineSpec, lsn: Lsn) {
-        let last_segment = (spec.id, SegmentIndex(lsn.0 / SEGMENT_BYTES - 1));
-        let later_segments = last_segment..(spec.id, SegmentIndex(u64::MAX));
-        let times = self.segment_times.range(later_segments);
+    fn check_age(&mut self, previous: &Catalog, spec: &TimelineSpec, lsn: Lsn) {
+        let times = self.segment_times.iter().filter(|&(&key, _)| {
+            key.1.0 + 1 >= lsn.0 / SEGMENT_BYTES
+                && key == find_segment_key(previous, spec.id, key.1)
+        });
         let age = times.map(|(_, &time)| self.now - time).max();
         let max_age = find_max_age(&self.catalog, spec);
         assert!(
@@ -190,8 +199,10 @@ impl Simulation {
         for spec in catalog.iter_timelines() {
             let last_lsn = round_to_segment(Lsn(self.get_stored_lsn(spec.id).0.saturating_sub(1)));
             let holds = catalog.list_holds(spec.id).into_iter();
+            let inherited = world.find_inherited_range(spec.id);
             let lsn = holds
                 .map(|hold| round_to_segment(hold.lsn))
+                .chain(inherited.map(|range| range.start))
                 .fold(last_lsn, Lsn::min);
             if find_max_age(catalog, &spec).is_some() && catalog.get_archive_start_lsn(&spec) < lsn
             {
@@ -199,7 +210,9 @@ impl Simulation {
             }
         }
         for &(timeline, start_lsn, end_lsn) in world.store.partials.keys() {
-            if (world.find_archive_start_lsn(timeline)).is_none_or(|lsn| end_lsn <= lsn) {
+            if (world.find_archive_start_lsn(timeline)).is_none_or(|lsn| end_lsn <= lsn)
+                && !world.is_inherited(timeline, round_to_segment(start_lsn)..end_lsn)
+            {
                 return Some(format!(
                     "partial segment {start_lsn} to {end_lsn} of {timeline} is not deleted"
                 ));
@@ -207,7 +220,11 @@ impl Simulation {
         }
         let (timeline, index) = world.store.segments.keys().find(|(timeline, index)| {
             let start_lsn = world.find_archive_start_lsn(*timeline);
-            start_lsn.is_none_or(|lsn| index.0 * SEGMENT_BYTES < lsn.0)
+            let lsn = Lsn(index.0 * SEGMENT_BYTES);
+            match start_lsn {
+                Some(start_lsn) => lsn < start_lsn,
+                None => !world.is_inherited(*timeline, lsn..lsn + SEGMENT_BYTES),
+            }
         })?;
         Some(format!("segment {index} of {timeline} is not deleted"))
     }

@@ -1,5 +1,6 @@
 //! Checks of the promises. Each panics with a message that starts with the broken promise.
 
+mod branches;
 mod convergence;
 mod expiry;
 mod hibernation;
@@ -33,6 +34,7 @@ pub(crate) struct History {
     /// Indexed by LSN: each byte that anyone has treated as committed. `None` for a byte whose
     /// commit is known but whose value has not been observed.
     committed_logs: FxHashMap<TimelineId, Vec<Option<u8>>>,
+    pub(crate) forks: BTreeMap<TimelineId, branches::ForkRecord>,
     pub(crate) seal_attempts: BTreeSet<TimelineId>,
     sealed_lsns: FxHashMap<TimelineId, Lsn>,
     /// The winner of each term, and the end of the log that it adopted.

@@ -25,6 +25,8 @@ impl World {
     /// Returns the end of the bytes from `lsn` on that segments and partial segments hold.
     pub(crate) fn find_archived_lsn(&self, timeline: TimelineId, mut lsn: Lsn) -> Lsn {
         let objects = self.store.list_partials(timeline);
+        // Another checker covers inherited bytes.
+        lsn = lsn.max(self.get_fork_lsn(timeline));
         loop {
             let index = lsn.0 / SEGMENT_BYTES;
             if self
@@ -42,6 +44,7 @@ impl World {
     }
 
     pub(crate) fn check_partial_deletion(&self, timeline: TimelineId, object: Range<Lsn>) {
+        self.check_inherited_bytes("the deletion of a partial segment");
         let lsn = self.find_archived_lsn(timeline, object.start);
         assert!(
             lsn >= object.end

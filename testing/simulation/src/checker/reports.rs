@@ -44,7 +44,7 @@ impl World {
             "P2: node {node} reports uploaded_lsn {uploaded_lsn} of {timeline}, but the segments end at {stored_lsn}"
         );
         assert!(
-            page_durable_lsn <= self.store.manifests[&timeline].lsn,
+            page_durable_lsn <= self.get_released_lsn(timeline),
             "P4: node {node} reports page_durable_lsn {page_durable_lsn} of {timeline} without a checkpoint"
         );
         if let Some(log) = self.disks[&node].logs.get(&timeline).cloned() {

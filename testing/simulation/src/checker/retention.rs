@@ -119,7 +119,7 @@ impl World {
     }
 
     fn check_trim(&self, node: NodeId, timeline: TimelineId, lsn: Lsn) {
-        let checkpoint_lsn = self.store.manifests[&timeline].lsn;
+        let checkpoint_lsn = self.get_released_lsn(timeline);
         assert!(
             lsn <= checkpoint_lsn || Some(&lsn) <= self.history.resumed_lsns.get(&timeline),
             "P1: node {node} trims {timeline} to {lsn}, past the checkpoint at {checkpoint_lsn}"

@@ -10,7 +10,8 @@ use crate::world::World;
 impl World {
     /// Returns the end of the contiguous stored segments, or `None` for a deleted timeline.
     pub(crate) fn find_stored_lsn(&self, timeline: TimelineId) -> Option<Lsn> {
-        let first_index = self.find_archive_start_lsn(timeline)?.0 / SEGMENT_BYTES;
+        let first_lsn = self.find_archive_start_lsn(timeline)?;
+        let first_index = first_lsn.max(self.get_fork_lsn(timeline)).0 / SEGMENT_BYTES;
         let keys = self
             .store
             .segments

@@ -71,6 +71,7 @@ impl LogNodeProcess {
             world.settings.log_node,
             world.disks[&id].cached_catalog.clone(),
         );
+        world.node_catalogs.insert(id, catalog.clone());
         let position = read_catalog_position(startup.identity.cluster, &startup.stored);
         let is_store_recovered = (position.expect("stored metadata"))
             .is_some_and(|position| position.version < world.disks[&id].recovered_version);
@@ -303,6 +304,8 @@ impl Process for LogNodeProcess {
             Input::Catalog(snapshot) => {
                 self.catalog.accept_snapshot(snapshot);
                 self.node.handle_catalog(now, &self.catalog.current);
+                let catalogs = &mut environment.world.node_catalogs;
+                catalogs.insert(id, self.catalog.current.clone());
                 if let Some(retention) = &mut self.retention {
                     retention.handle_catalog(environment, &self.catalog.current);
                 }

@@ -52,6 +52,8 @@ pub(crate) enum Input {
     Drain,
     Open(TimelineId),
     Seal(TimelineId),
+    /// The operator starts to create a branch.
+    Branch(crate::BranchPlan),
     /// A gateway receives a request.
     Client(ClientRequest),
     /// A writer appends this many random bytes.

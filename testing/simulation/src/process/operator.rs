@@ -95,7 +95,7 @@ impl OperatorProcess {
             let lsn = Lsn(end_lsn
                 .0
                 .saturating_sub(world.rng.random_range(0..3 * SEGMENT_BYTES)))
-            .max(spec.start_lsn);
+            .max(world.get_first_lsn(&spec));
             let read = Read {
                 request_id: lsn.0,
                 lsn,
@@ -153,7 +153,9 @@ impl Process for OperatorProcess {
     }
 
     fn handle_input(&mut self, environment: &mut Environment<'_>, input: Input) {
-        if matches!(input, Input::Packet(socket, _) if self.reader.sessions.has_socket(socket)) {
+        if matches!(input, Input::Packet(socket, _) if self.reader.sessions.has_socket(socket))
+            || matches!(input, Input::Branch(_))
+        {
             return self.reader.handle_input(environment, input);
         }
         let is_tick = !matches!(input, Input::Packet(..));

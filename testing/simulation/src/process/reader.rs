@@ -1,5 +1,5 @@
 //! The driver of [`Reader`], which reads the end of each timeline again and again, and checks every
-//! result.
+//! result. It also creates branches.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use walbroker_core::{Lsn, TimelineId};
 
 use super::sessions::SessionPool;
 use super::{Environment, Input};
-use crate::SEGMENT_BYTES;
+use crate::{BranchPlan, SEGMENT_BYTES};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -31,6 +31,7 @@ enum Expectation {
     /// At least this LSN, which was committed before the search began.
     CommitLsn(Lsn),
     Data(Range<Lsn>),
+    Stored(BranchPlan),
 }
 
 pub(super) struct ReaderDriver {
@@ -42,6 +43,8 @@ pub(super) struct ReaderDriver {
     catalog: Rc<Catalog>,
     search_count: usize,
     operations: BTreeMap<OperationId, (TimelineId, Expectation)>,
+    /// The branches whose inherited log is stored, and when each is committed.
+    due_branches: Vec<(Duration, BranchPlan)>,
 }
 
 impl ReaderDriver {
@@ -54,6 +57,7 @@ impl ReaderDriver {
             catalog: Rc::default(),
             search_count: 0,
             operations: BTreeMap::new(),
+            due_branches: Vec::new(),
         }
     }
 
@@ -62,6 +66,8 @@ impl ReaderDriver {
         if let Input::Packet(socket, packet) = input {
             self.sessions
                 .handle_packet(environment, socket, packet, handle_event);
+        } else if let Input::Branch(plan) = input {
+            self.start_branch(environment, plan);
         } else {
             self.sessions.handle_tick(environment, handle_event);
             if self.is_searching {
@@ -75,8 +81,28 @@ impl ReaderDriver {
             self.reader
                 .advance_operations(environment.now, &self.catalog);
         }
+        let now = environment.world.now;
+        for (_, plan) in self.due_branches.extract_if(.., |entry| entry.0 <= now) {
+            environment.world.commit_branch(plan);
+        }
         self.sessions
             .execute_commands(environment, self.reader.links_mut());
+    }
+
+    fn start_branch(&mut self, environment: &mut Environment<'_>, plan: BranchPlan) {
+        let world = &mut *environment.world;
+        self.catalog = world.catalog.clone();
+        match self.catalog.get_timeline(plan.parent) {
+            Some(parent) if plan.fork_lsn > parent.start_lsn => {
+                let operation = Operation::Archive(plan.fork_lsn);
+                let id = (self.reader).start_operation(environment.now, parent.id, operation);
+                self.operations
+                    .insert(id, (parent.id, Expectation::Stored(plan)));
+            }
+            _ => self
+                .due_branches
+                .push((world.now + plan.commit_delay, plan)),
+        }
     }
 
     /// Searches overlap, so that one starts in every state of the fleet.
@@ -127,7 +153,12 @@ impl ReaderDriver {
                     .get_timeline(timeline)
                     .expect("the search used it");
                 let byte_count = world.rng.random_range(1..4 * SEGMENT_BYTES);
-                let range = Lsn(end_lsn.0.saturating_sub(byte_count)).max(spec.start_lsn)..end_lsn;
+                // All of a branch's log can have expired, so some reads must start where it does now.
+                let first_lsn = match world.is_branch(timeline) && world.rng.random() {
+                    true => self.catalog.get_archive_start_lsn(&spec).min(end_lsn),
+                    false => world.get_first_lsn(&spec),
+                };
+                let range = Lsn(end_lsn.0.saturating_sub(byte_count)).max(first_lsn)..end_lsn;
                 let operation = Operation::ReadRange(range.clone());
                 let id = self
                     .reader
@@ -153,6 +184,10 @@ impl ReaderDriver {
                 )),
             ) => {
                 world.check_expired_read(timeline, range.start, start_lsn);
+            }
+            (Expectation::Stored(plan), Ok(Outcome::Stored)) => {
+                self.due_branches
+                    .push((world.now + plan.commit_delay, plan));
             }
             (_, Err(ReadError::Timeout(_))) => world.coverage.count_path("reader.Timeout"),
             (_, Err(ReadError::Catalog(_))) if self.catalog.get_timeline(timeline).is_none() => {

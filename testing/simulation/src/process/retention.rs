@@ -13,6 +13,7 @@ use walbroker_retention_core::{
 };
 
 use super::Environment;
+use crate::branches::find_segment_key;
 use crate::store::StoreRequest;
 use crate::world::World;
 use crate::{LOG_NODES, SEGMENT_BYTES};
@@ -24,6 +25,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A sweep that has listed its segments.
 struct RunningSweep {
     sweep: Sweep,
+    is_permitted: bool,
     segments: Vec<SegmentIndex>,
     had_pending_upload: bool,
 }
@@ -136,7 +138,8 @@ impl RetentionDriver {
                 return Some(RETRY_DELAY);
             }
             world.coverage.count_path("retention.segment_time");
-            let time = world.find_segment_time(check.spec.id, index);
+            let (owner, _) = find_segment_key(&self.catalog, check.spec.id, index);
+            let time = world.find_segment_time(owner, index);
             let time = time.filter(|_| !world.draw_false_not_found());
             check.search.record_time(time.map(|time| time.as_secs()));
         }
@@ -156,13 +159,14 @@ impl RetentionDriver {
         let Some(mut running) = self.running_sweep.take() else {
             self.running_sweep = self.sweeps.start_sweep(now).map(|sweep| RunningSweep {
                 sweep,
+                is_permitted: sweep.garbage.is_confirmed_by(&self.catalog),
                 segments: list_garbage(world, &self.catalog, sweep.garbage),
                 had_pending_upload: world.has_pending_upload(sweep.garbage.get_timeline()),
             });
             return;
         };
         let timeline = running.sweep.garbage.get_timeline();
-        if !world.draw_store_success(node) {
+        if !running.is_permitted || !world.draw_store_success(node) {
             world.coverage.count_path("retention.failed_sweep");
             self.sweeps.fail_sweep(now, running.sweep);
         } else if running.segments.is_empty() {
@@ -194,5 +198,8 @@ fn list_garbage(world: &World, catalog: &Catalog, garbage: Garbage) -> Vec<Segme
     let partial_segments = objects.map(|object| SegmentIndex(object.start.0 / SEGMENT_BYTES));
     let mut segments = BTreeSet::from_iter(segments.map(|(key, _)| key.1));
     segments.extend(partial_segments.filter(|&index| index < end));
+    if let Some(log) = catalog.get_retained_log(timeline) {
+        segments.retain(|&index| !log.needs_object(&log.segment_size.get_range(index)));
+    }
     Vec::from_iter(segments)
 }

@@ -182,9 +182,10 @@ impl SubscriberProcess {
 
 /// The last cursor may start above the end of the log.
 fn draw_start_lsn(world: &mut World, spec: &TimelineSpec, index: usize) -> Lsn {
-    let committed_bytes = world.get_committed_lsn(spec.id) - spec.start_lsn;
+    let first_lsn = world.get_first_lsn(spec);
+    let committed_bytes = world.get_committed_lsn(spec.id) - first_lsn;
     let max_offset = [0, committed_bytes, committed_bytes + SEGMENT_BYTES][index];
-    spec.start_lsn + world.rng.random_range(0..=max_offset)
+    first_lsn + world.rng.random_range(0..=max_offset)
 }
 
 impl Subscription {

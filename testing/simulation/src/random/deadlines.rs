@@ -29,8 +29,9 @@ impl Deadlines {
                 .push_back((now + UPLOAD_LIMIT, spec.id, round_to_segment(lsn)));
         }
         while let Some((_, timeline, lsn)) = self.deliveries.pop_front_if(|entry| entry.0 <= now) {
-            let is_delivered =
-                catalog.is_deleted(timeline) || simulation.get_applied_lsn(timeline) >= Some(lsn);
+            let is_delivered = simulation.world.is_branch(timeline)
+                || catalog.is_deleted(timeline)
+                || simulation.get_applied_lsn(timeline) >= Some(lsn);
             assert!(
                 is_delivered,
                 "P3: {timeline} is not delivered up to {lsn} within {DELIVERY_LIMIT:?}"

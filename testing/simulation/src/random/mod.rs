@@ -4,6 +4,7 @@
 //! its faults to one log node, the brokers and the writers, and also checks the time limits of P2
 //! and P3 while the faults last. Half of those, and a sixth of the others, run on a slow store.
 
+mod branches;
 mod deadlines;
 mod gateways;
 mod hibernation;
@@ -25,6 +26,7 @@ use walbroker_core::coverage::take_branch_counts;
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_log_node_core::LogNodeSettings;
 
+pub use self::branches::BRANCH_SEED_BIT;
 use self::deadlines::Deadlines;
 pub use self::gateways::GATEWAY_SEEDS;
 use self::hibernation::HIBERNATION_DELAYS;
@@ -59,6 +61,7 @@ struct RandomRun {
     faulty_node: Option<NodeId>,
     repairs: Vec<(Duration, Repair)>,
     is_stressed: bool,
+    has_branches: bool,
     has_gateways: bool,
     has_store_faults: bool,
     catalog_backups: Vec<Rc<Catalog>>,
@@ -73,6 +76,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
     take_branch_counts();
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let has_hibernation = seed & HIBERNATION_SEED_BIT != 0;
+    let (has_branches, seed) = (seed & BRANCH_SEED_BIT != 0, seed & !BRANCH_SEED_BIT);
     let has_zones = seed & ZONE_SEED_BIT != 0;
     let has_retention = seed & RETENTION_SEED_BIT != 0;
     let seed = seed & !(HIBERNATION_SEED_BIT | ZONE_SEED_BIT | RETENTION_SEED_BIT);
@@ -103,6 +107,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
         faulty_node,
         repairs: Vec::new(),
         is_stressed,
+        has_branches,
         has_gateways: GATEWAY_SEEDS.contains(&seed),
         has_store_faults: seed >= FIRST_STORE_FAULT_SEED && faulty_node.is_none(),
         catalog_backups: Vec::new(),
@@ -122,6 +127,7 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Coverage {
             .for_each(|node| run.simulation.start_node(node));
     }
     run.inject_faults();
+    run.finish_branches();
     run.heal_fleet();
     run.finish_gateway_appends();
     run.release_holds();
@@ -215,6 +221,7 @@ impl RandomRun {
                 self.write_timeline();
             }
             self.change_retention();
+            self.change_branches();
             if self.rng.random_ratio(1, steps_per_operation) {
                 // The operation then meets the append in flight.
                 let latency = self.simulation.world.draw_latency();

@@ -8,13 +8,13 @@ use walbroker_catalog::Change;
 use walbroker_core::{Lsn, NodeId, Replacement, TimelineId};
 
 use super::RandomRun;
+use crate::branches::MAX_CREATED_TIMELINE_COUNT;
 use crate::{
     BROKERS, DiskLoss, Fault, LOG_NODES, PAGE_SERVERS, ReplacedMachine, SEGMENT_BYTES, Shutdown,
     StoreFault, WRITERS,
 };
 
 const MAX_LIVE_TIMELINE_COUNT: usize = 4;
-const MAX_CREATED_TIMELINE_COUNT: usize = 32;
 const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) const OPERATIONS: &[fn(&mut RandomRun)] = &[

@@ -1,5 +1,6 @@
 //! Handwritten scenarios and a fixed set of random seeds. The checkers observe all of them.
 
+mod branches;
 mod busy_replicas;
 mod comparison;
 mod deletion;

@@ -5,16 +5,20 @@
 
 use std::ops::Range;
 
-use walbroker_core::Lsn;
 use walbroker_core::coverage::mark_branch;
 use walbroker_core::partial_segments::ArchiveMode;
 use walbroker_core::protocol::{Refusal, ReplyBody};
+use walbroker_core::{FormatLevel, Lsn};
 
 use super::{ArchiveView, Archiver, MAX_TASK_BYTES, Purpose, Task};
 use crate::context::Context;
 use crate::lifecycle::hibernating_replica::Activity;
 use crate::replica::Replica;
 use crate::{LogNode, SessionId};
+
+/// An object starts at a multiple of this, and so contains the earlier ones of its block. A branch of a
+/// parent that is branched many times a second then reads one object per block, and not one per fork.
+const BLOCK_BYTES: u64 = 64 << 10;
 
 impl Replica {
     /// Answers with the LSN below which the store has the log, and starts to raise that to `lsn`.
@@ -55,7 +59,9 @@ impl Replica {
 
     fn find_fork_obstacle(&self, context: &Context, view: &ArchiveView) -> Option<&'static str> {
         let timeline = self.spec.id;
-        if context.store.is_suspended {
+        if context.format_level < FormatLevel::TAGGED {
+            Some("its catalog lacks `cluster upgrade`")
+        } else if context.store.is_suspended {
             Some("its store is suspended")
         } else if !view.is_trusted || context.archiver.has_recent_mismatch(context.now, timeline) {
             Some("its bytes may differ from those of the store or of its peers")
@@ -89,11 +95,14 @@ impl Replica {
         if lsn <= segment_lsn || lsn > range.end {
             return None;
         }
+        let is_archived = lsn <= range.start;
+        let block_lsn = Lsn(range.start.0 - range.start.0 % BLOCK_BYTES);
+        range.start = block_lsn.max(segment_lsn).max(view.stored_range.start);
         range.end = range.end.min(range.start + MAX_TASK_BYTES);
         match merge_range.filter(|merged| merged.start >= segment_lsn) {
             Some(merged) if merged.end == range.start => Some(merged.start..range.end),
             Some(merged) => Some(merged),
-            None => (range.start < lsn).then_some(range),
+            None => (!is_archived).then_some(range),
         }
     }
 }

@@ -99,6 +99,11 @@ impl Loader<'_> {
                         Observation::Read(read) => timeline.reads.push((time, read)),
                         Observation::Probe(read) => timeline.probes.push((time, read)),
                         Observation::Retention(step) => timeline.retention_steps.push((time, step)),
+                        Observation::Branch(number, step) => timeline
+                            .branches
+                            .entry(number)
+                            .or_default()
+                            .push((time, step)),
                         Observation::FinalReplica { node, progress } => timeline
                             .final_replicas
                             .push((node, progress.map(|progress| *progress))),

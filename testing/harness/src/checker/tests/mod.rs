@@ -1,5 +1,6 @@
 //! Shows that the checker accepts a valid run and detects each way of breaking it.
 
+mod branches;
 mod expiry;
 mod fixture;
 mod incomplete_views;

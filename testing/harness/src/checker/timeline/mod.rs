@@ -1,5 +1,6 @@
 //! The rules that concern one timeline.
 
+mod branches;
 mod commits;
 mod expiry;
 mod failures;
@@ -76,6 +77,7 @@ pub(super) fn check_timeline(
     check.check_append_failures();
     check.check_commit_latency();
     check.check_reads();
+    check.check_branches();
     check.check_final_state();
     check.check_streams();
     check.measure_streams();
@@ -117,6 +119,7 @@ fn find_final_lsn(evidence: &TimelineEvidence) -> Lsn {
         .map(|record| record.end_lsn)
         .chain(streams)
         .chain(openings)
+        .chain(branches::iter_root_forks(evidence))
         .fold(flush_lsn, Lsn::max)
 }
 
