@@ -66,10 +66,15 @@ The same machine type and method, with `e06b5e5a`. The second and third columns 
 | Peak MiB of a log node; of a page server | 640 to 656; 2,550 to 2,680 | 604 to 620; 1,440 | 1,604; 1,440 |
 
 **The shortened runs had misled me.** I wrote "under 30 ms" into the README after them, and the whole scenario misses that in two runs of three. I do not know whether
-the longer fault, the older fleet or the later commits make the difference, nor whether the stall falls at the fault's start or at the zone's return. The series would show that.
+the longer fault, the older fleet or the later commits make the difference, nor whether the stall falls at the fault's start or at the zone's return. [A later trace](failover-stall.md) showed that it is neither.
 
 ## An unexplained failure
 
 At a load average of 250, `small/return-without-store.toml` once kept its commits waiting from 27.3 s until the killed rack returned. The returning node
 logged two returns from an exclusion within half a second, and had been away for just over `LOCAL_EXCLUSION_TIMEOUT`. I suspected a race with the
 exclusion without the store. Thirteen further runs passed, with absences from 14 to 17 s. The cause is not known.
+
+`member_that_restarts_during_its_exclusion_replaces_a_dying_peer` replays those faults in the simulation, with absences from 14 to 16.5 s, a store that returns up to 8 s before the
+restart, and the last peer's death up to 500 ms after it. All of 3,000 seeds commit within 4 s, so I found no race in the state machines. Two reopenings of the sessions are
+normal for a node that learns of its exclusion only after its start. That implies that the catalog still lacked the exclusion 8 s after the store's return, and the node's
+admission needed the same commit path. The simulation does not run the driver of that path, which is where I would look next.

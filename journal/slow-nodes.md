@@ -1,0 +1,37 @@
+# Slow log nodes
+
+## Problem
+
+Two of nine log nodes, in different zones, got half of their processor time at the region's load. The median commit did not change, but p99 was 10 to 30 s.
+
+A timeline sends on the credit of a quorum, and so beyond the credit of its third replica. The timelines with two healthy replicas therefore kept both slow
+sessions ever further beyond their credit. A timeline with both slow nodes waited for credit that never came. One slow node beside a lost zone has the same effect.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Let such a timeline send without credit | Rejected on paper. It would wait behind the same backlog, in the socket. |
+| Every timeline waits for its third replica | Rejected on paper. A third of the fleet would run at the slow node's speed. |
+| Move replicas away | It takes minutes, and the copying loads the slow node further. |
+| Omit a replica for each append that lacks its credit | Rejected on paper. Each omission is a gap, whose fetch costs several appends, and an ordinary overload would cause them constantly. |
+| **Omit the node for a minute, once a timeline starves** | Chosen. To the protocol it is a cut link. A scan every 100 ms decides it, so an append pays nothing. |
+
+## Catch-up took the freed capacity
+
+`slow_nodes.rs` has nine nodes at 60% of their disks' speed, of which two then write 30%. The 22 timelines with both need 22%. Time is simulated, so the figures are exact.
+
+| Cumulative change | Longest uncommitted backlog after 10 s | Share of a slow disk for clients |
+|---|---|---|
+| Writers omit the slow nodes | 4.2 s, with full buffers | 10% |
+| Fetches in flight are limited to what the disk writes in 60 ms | 3.4 s, and growing | 50% |
+| A replica that no writer sends to does not fetch while clients wait | 0.3 s | All that they offer |
+
+An omitted replica fetched 32 MiB at once, which took one write of over a second. With 80 ms instead of 60 the last row was 0.55 s. A healthy disk needs about 100 ms to cover
+a round trip, so the limit is now that, and 25 ms within 2 s of an overload.
+
+## Costs
+
+- The omitted replicas lag for as long as the node is too slow, as they did in its socket. A commit that then needs one waits up to 200 ms, and for its fetch.
+- When the minute ends, a node that is still slow delays the timelines that need it again, until its sessions are 8 MiB beyond their credit and have drained.
+- The random simulation never reaches that backlog, so only the directed tests run this code.
