@@ -58,6 +58,7 @@ pub(super) struct Disk {
     pub(super) call_count: u64,
     pub(super) sync_count: u64,
     pub(super) read_bytes: u64,
+    pub(super) prefetched_bytes: u64,
     pub(super) capacity: Option<u64>,
     pub(super) peak_used_bytes: u64,
     /// Each open file has a clone.
@@ -374,8 +375,9 @@ impl File for MemoryFile {
         Ok(())
     }
 
-    fn prefetch_range(&self, _: u64, _: u64) -> io::Result<()> {
+    fn prefetch_range(&self, _: u64, length: u64) -> io::Result<()> {
         self.file_system.run_hook();
+        self.file_system.lock_disk().prefetched_bytes += length;
         Ok(())
     }
 }

@@ -191,6 +191,45 @@ fn writer_waits_for_a_checkpoint_when_buffers_are_full() {
 }
 
 #[test]
+fn buffer_grows_with_the_active_timelines_and_shrinks_without_them() {
+    let mut fixture = create_fixture();
+    (
+        fixture.limits.buffer_bytes,
+        fixture.limits.max_buffer_factor,
+    ) = (100_000, 3);
+    fixture.restart_store().unwrap();
+    let shared = fixture.get_store().create_reader().shared;
+    for (timeline_count, expected_bytes) in [(50, 50 * 4096), (200, 300_000), (10, 100_000)] {
+        for _ in 0..10 {
+            fixture.append_bytes(0..timeline_count, 10);
+            fixture.write_checkpoint();
+        }
+        while shared.state.lock().index.buffer.get_size() < expected_bytes {
+            assert!(shared.state.lock().get_backlog_percent(&fixture.limits) < 100);
+            fixture.append_bytes([0], 1000);
+        }
+        assert!(shared.state.lock().get_backlog_percent(&fixture.limits) >= 100);
+    }
+}
+
+#[test]
+fn long_read_prefetches_only_its_own_blocks() {
+    let mut fixture = create_fixture();
+    for _ in 0..40 {
+        fixture.append_bytes(0..20, 8000);
+        fixture.write_checkpoint();
+    }
+    let reader = fixture.get_store().create_reader();
+    let [short_bytes, long_bytes] = [80_000, 320_000].map(|length| {
+        fixture.file_system.lock_disk().prefetched_bytes = 0;
+        reader.read_range(7.into(), Lsn(0)..Lsn(length)).unwrap();
+        fixture.file_system.lock_disk().prefetched_bytes
+    });
+    assert!(short_bytes > 4 * 80_000, "{short_bytes}");
+    assert!((320_000..2 * 320_000).contains(&long_bytes), "{long_bytes}");
+}
+
+#[test]
 fn small_batch_costs_one_write_and_one_sync() {
     let mut fixture = create_fixture();
     let call_count = fixture.file_system.lock_disk().call_count;

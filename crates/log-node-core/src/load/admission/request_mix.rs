@@ -28,3 +28,50 @@ impl RequestMix {
         ITERATION_COST.min((batch_bytes as f64 * cost_per_byte) as u64)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use walbroker_core::{Instant, TenantId};
+
+    use super::super::batch_limit::MIN_BATCH_BYTES;
+    use super::super::{AdmissionController, RequestCounts};
+    use crate::SessionId;
+    use crate::disk_queue::DiskQueue;
+
+    /// Returns the batch bytes that one iteration reads of a session with unlimited input.
+    fn read_session(controller: &mut AdmissionController, record_bytes: usize) -> u64 {
+        let (now, session, disk) = (Instant::ZERO, SessionId(1), DiskQueue::default());
+        let counts = RequestCounts {
+            request_count: 2,
+            append_count: 1,
+            byte_count: record_bytes,
+            ..RequestCounts::default()
+        };
+        controller.record_append(now, TenantId::default(), None, 1);
+        // The session's lead ends with an iteration in which nobody waits.
+        controller.start_iteration(now, &disk);
+        controller.start_iteration(now, &disk);
+        let mut batch_bytes = 0;
+        while controller.request_read(now, session, &disk) {
+            controller.charge_requests(now, session, counts);
+            batch_bytes += counts.get_batch_bytes();
+        }
+        batch_bytes
+    }
+
+    #[test]
+    fn one_iteration_fills_the_batch_with_small_appends_and_does_not_exceed_it_with_large_ones() {
+        let mut controller = AdmissionController::new(Duration::from_secs(1));
+        read_session(&mut controller, 150);
+        for record_bytes in [150, 8000] {
+            let batch_bytes = read_session(&mut controller, record_bytes);
+            let expected = MIN_BATCH_BYTES * 9 / 10..MIN_BATCH_BYTES * 11 / 10;
+            assert!(
+                expected.contains(&batch_bytes),
+                "{record_bytes}: {batch_bytes}"
+            );
+        }
+    }
+}
