@@ -10,14 +10,16 @@ use fixedbitset::{Block, FixedBitSet};
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 use walbroker_core::TimelineId;
-use walbroker_core::prefetch::{prefetch_address, prefetch_object};
+use walbroker_core::prefetch::{prefetch_address, prefetch_object, prefetch_values};
 
 use super::replica::Replica;
 use crate::streaming::record_cache::RecordCache;
 
-/// How many replicas start to load together. A prefetch that misses the TLB blocks the instructions
-/// that follow it, so only those in one short loop overlap their page walks.
-const PREFETCH_COUNT: usize = 16;
+/// How many replicas are loading while one is handled. The processor drops a larger burst.
+const PREFETCH_DISTANCE: usize = 6;
+/// How many replicas are first touched together. A TLB miss blocks the instructions that follow it,
+/// so only those in one short loop overlap their page walks.
+const GROUP_SIZE: usize = 16;
 
 /// The position of a replica in its table. A new replica may reuse the index of a deleted one, so
 /// queued indexes serve only for work that is harmless on any replica.
@@ -216,16 +218,19 @@ impl ReplicaTable {
     /// the processor's caches, and a batch touches most only once.
     #[inline]
     pub(super) fn prefetch_ahead(&self, indexes: &[ReplicaIndex], position: usize) {
-        if position.is_multiple_of(PREFETCH_COUNT) {
-            let mut groups = indexes[position..].chunks(PREFETCH_COUNT);
-            if let Some(group) = groups.next().filter(|_| position == 0) {
-                self.prefetch_group(group);
-            }
-            self.prefetch_group(groups.next().unwrap_or_default());
-            (groups.next().unwrap_or_default().iter())
+        let get_window = |range: Range<usize>| {
+            let start = if position == 0 { 0 } else { range.start };
+            &indexes[indexes.len().min(position + start)..indexes.len().min(position + range.end)]
+        };
+        if position.is_multiple_of(GROUP_SIZE) {
+            let next_group = self.iter_group(get_window(GROUP_SIZE..2 * GROUP_SIZE));
+            prefetch_values(next_group.map(|replica| replica.acceptor.end_lsn.0));
+            (get_window(2 * GROUP_SIZE..3 * GROUP_SIZE).iter())
                 .filter_map(|index| self.replicas.get(index.0 as usize))
                 .for_each(|pointer| prefetch_address(pointer));
         }
+        (self.iter_group(get_window(PREFETCH_DISTANCE..PREFETCH_DISTANCE + 1)))
+            .for_each(prefetch_object);
     }
 
     /// Like [`Self::prefetch_ahead`] for requests, whose commits send the replica's last cached append.
@@ -237,8 +242,8 @@ impl ReplicaTable {
         cache: &RecordCache,
     ) {
         self.prefetch_ahead(indexes, position);
-        if position.is_multiple_of(PREFETCH_COUNT) {
-            let group = indexes[position..].chunks(PREFETCH_COUNT).next();
+        if position.is_multiple_of(GROUP_SIZE) {
+            let group = indexes[position..].chunks(GROUP_SIZE).next();
             (self.iter_group(group.unwrap_or_default()))
                 .filter(|replica| replica.acceptor.has_uncommitted_tail())
                 .for_each(|replica| replica.log.prefetch_cached(cache));
@@ -247,14 +252,6 @@ impl ReplicaTable {
 
     fn iter_group(&self, indexes: &[ReplicaIndex]) -> impl Iterator<Item = &Replica> {
         (indexes.iter()).filter_map(|index| self.replicas.get(index.0 as usize)?.as_deref())
-    }
-
-    fn prefetch_group(&self, indexes: &[ReplicaIndex]) {
-        for replica in self.iter_group(indexes).map(std::ptr::from_ref) {
-            prefetch_address(replica);
-            prefetch_address(replica.wrapping_add(1).wrapping_byte_sub(1));
-        }
-        self.iter_group(indexes).for_each(prefetch_object);
     }
 
     pub(super) fn list_nonquiescent(&self, slice: Slice) -> Vec<ReplicaIndex> {
