@@ -205,8 +205,16 @@ impl PeerMonitor {
         let mut nodes = Vec::from_iter(catalog.iter_active_nodes(NodeRole::LogNode));
         nodes.retain(|spec| !catalog.get_quorum_generation(spec.id).is_excluded());
         nodes.sort_by_key(|spec| seed.hash_with_node(spec.id));
-        nodes.truncate(LOG_NODE_SAMPLE_SIZE);
-        nodes
+        // The racks take turns, so that a server in a rack that is cut off reaches no majority of the sample.
+        let mut rack_counts = BTreeMap::<&str, usize>::new();
+        let mut nodes = Vec::from_iter(nodes.into_iter().map(|spec| {
+            let count = rack_counts.entry(&spec.rack).or_default();
+            *count += 1;
+            (*count, spec)
+        }));
+        nodes.sort_by_key(|(turn, _)| *turn);
+        let sample = nodes.into_iter().take(LOG_NODE_SAMPLE_SIZE);
+        sample.map(|(_, spec)| spec).collect()
     }
 
     /// Returns whether no log node answered the last probes, so that this server accepts no shards.
@@ -236,7 +244,11 @@ impl PeerMonitor {
         silent_peers.retain(|peer| !round.replies.contains_key(peer));
         let log_node_count = self.list_log_nodes(catalog).len();
         self.update_isolation(&round, log_node_count);
-        let has_peer_majority = round.replies.len() + 1 > silent_peers.len();
+        let get_rack = |node| catalog.get_node(node).map(|spec| &spec.rack);
+        let is_remote = |&peer: &NodeId| get_rack(peer) != get_rack(self.node);
+        // Most of the probed peers can be in this server's rack, and cut off with it.
+        let has_peer_majority = round.replies.len() + 1 > silent_peers.len()
+            && (round.replies.keys().any(is_remote) || !silent_peers.iter().any(is_remote));
         let is_connected = has_peer_majority || 2 * round.reachable_log_node_count > log_node_count;
         self.connected_round_count = match is_connected {
             true => self.connected_round_count.saturating_add(1),

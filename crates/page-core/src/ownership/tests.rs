@@ -588,3 +588,46 @@ fn owner_without_a_source_loses_only_that_shard_and_only_to_a_server_with_one() 
     }
     assert_eq!(fleet.get_shard_counts(), [16; 3]);
 }
+
+/// The plans of such servers cannot commit while they are cut off, but would when the rack returns.
+#[test]
+fn servers_in_a_rack_that_is_cut_off_plan_no_move() {
+    let racks: [fn(u32) -> u32; 2] = [|id| id % 3, |id| id % 45 / 15];
+    for get_rack in racks {
+        let mut catalog = Catalog::new(1.into());
+        let registrations = (0..135).map(|id| NodeRegistration {
+            id: NodeId(id),
+            role: [NodeRole::PageServer, NodeRole::LogNode][usize::from(id >= 45)],
+            rack: format!("rack-{}", get_rack(id)),
+            address: format!("node-{id}:1"),
+        });
+        (catalog.apply_changes(registrations.map(Change::RegisterNode))).unwrap();
+        for node in 0..45 {
+            // Rack 0 is cut off from the other two.
+            let is_reachable = |other: &NodeId| (get_rack(other.0) == 0) == (get_rack(node) == 0);
+            let mut monitor = PeerMonitor::new(NodeId(node));
+            for round_count in 1..=EVICTION_ROUND_COUNT {
+                let reply = ProbeReply {
+                    accepts_shards: true,
+                    ..ProbeReply::default()
+                };
+                let peers = monitor.list_peers(&catalog).into_iter();
+                let log_nodes = monitor.list_log_nodes(&catalog).into_iter();
+                let round = ProbeRound {
+                    replies: (peers.filter(is_reachable).map(|peer| (peer, reply.clone())))
+                        .collect(),
+                    reachable_log_node_count: log_nodes.filter(|it| is_reachable(&it.id)).count(),
+                    own_reply: reply,
+                    ..ProbeRound::default()
+                };
+                monitor.handle_round(&catalog, round);
+                let context = format!("server {node} after {round_count} rounds");
+                if get_rack(node) == 0 {
+                    assert_eq!(monitor.plan_moves(&catalog), [], "{context}");
+                } else if round_count > 1 {
+                    assert!(monitor.connected_round_count > 0, "{context}");
+                }
+            }
+        }
+    }
+}
