@@ -22,8 +22,8 @@ pub use ownership::{
 };
 pub use replay::{ApplyOutcome, RecentPage, Replay, ReplayJob, ReplaySettings, run_jobs_in_order};
 pub use shards::{
-    CheckpointRequest, CheckpointStatus, CheckpointView, PageLookup, ShardCommand, ShardLags,
-    ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId,
+    CheckpointRequest, CheckpointStatus, CheckpointView, PAUSED_LAG, PageLookup, ShardCommand,
+    ShardLags, ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId,
 };
 pub use walbroker_client_core::pages::{
     MAX_RECORD_BYTES, PAGE_SIZE, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError,

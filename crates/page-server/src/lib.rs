@@ -10,6 +10,7 @@ mod page_cache;
 mod page_loader;
 mod peers;
 mod prefetch;
+mod probe_answers;
 mod server;
 mod service;
 mod settings;

@@ -11,13 +11,13 @@ use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status};
 use walbroker_catalog::Catalog;
 use walbroker_core::{Lsn, ShardId, TenantId, TimelineId};
-use walbroker_page_core::CheckpointView;
 use walbroker_proto::v1::pages_server::Pages;
 use walbroker_proto::{Identity, v1};
 use walbroker_remote_store::StoreError;
-use walbroker_remote_store::checkpoints::{PageKey, ShardView};
+use walbroker_remote_store::checkpoints::PageKey;
 
 use crate::page_loader::PageLoader;
+use crate::probe_answers::{ProbeAnswers, ShardReport};
 use crate::server::{Command, PageRead, Reply};
 use crate::shared::Shared;
 
@@ -38,6 +38,7 @@ pub(crate) struct PageService {
     shared: Arc<Shared>,
     commands: mpsc::Sender<Command>,
     loader: PageLoader,
+    probe_answers: ProbeAnswers,
     read_permits: Semaphore,
     tenant_permits: Mutex<BTreeMap<TenantId, Arc<Semaphore>>>,
     /// The last cache hits, oldest first.
@@ -50,6 +51,7 @@ impl PageService {
             loader: PageLoader::new(shared.clone()),
             shared,
             commands,
+            probe_answers: ProbeAnswers::default(),
             hot_pages: Mutex::default(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             tenant_permits: Mutex::default(),
@@ -298,8 +300,9 @@ impl Pages for PageService {
         if request.get_ref().catalog_version > catalog.get_version().0 {
             self.shared.catalog.request_refresh();
         }
-        let shards = self.send_command(Command::ListShards).await?;
-        let lags = self.send_command(Command::MeasureLags).await?;
+        let report = self.send_command(Command::ReportShards);
+        let report = (self.probe_answers).wait_for_report(&self.shared.context.liveness, report);
+        let ShardReport { claims, lags } = report.await?;
         let reachable_peers = self.shared.reachable_peers.borrow();
         Ok(Response::new(v1::ProbeServerResponse {
             cluster: catalog.get_cluster_id().to_string(),
@@ -308,16 +311,13 @@ impl Pages for PageService {
             has_store_failure: self.shared.has_store_failure.load(Ordering::Relaxed),
             exit_timeout_ms: (self.shared.get_exit_timeout()).map(|time| time.as_millis() as u32),
             reachable_peers: reachable_peers.iter().map(|peer| peer.0).collect(),
-            shards: shards.iter().map(|view| view.get_shard().0).collect(),
-            claim_nonces: shards
-                .iter()
-                .map_while(ShardView::get_claim_nonce)
-                .collect(),
+            shards: claims.iter().map(|&(shard, ..)| shard).collect(),
+            claim_nonces: claims.iter().map_while(|&(.., nonce)| nonce).collect(),
             hot_pages: match request.get_ref().needs_hot_pages {
                 true => self.list_hot_pages(),
                 false => Vec::new(),
             },
-            manifest_numbers: shards.iter().map(ShardView::get_manifest_number).collect(),
+            manifest_numbers: claims.iter().map(|&(_, number, _)| number).collect(),
             generation: Some(self.shared.generation.0),
             shard_lags: lags
                 .into_iter()

@@ -22,7 +22,7 @@ impl Liveness {
     }
 
     /// Returns the time since the last tick, or zero if no event loop runs.
-    pub(crate) fn get_stall_duration(&self) -> Duration {
+    pub fn get_stall_duration(&self) -> Duration {
         self.0.lock().map_or(Duration::ZERO, |time| time.elapsed())
     }
 }

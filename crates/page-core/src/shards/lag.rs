@@ -23,7 +23,7 @@ pub(crate) const MAX_TIMELINE_LAG: u32 = 4096;
 
 /// The lag of a shard with a timeline that waits for memory. Its backlog is unknown, and the wait ends
 /// with a checkpoint, which a move would abandon.
-pub(crate) const PAUSED_LAG: u32 = u32::MAX - 1;
+pub const PAUSED_LAG: u32 = u32::MAX - 1;
 
 /// The backlog of the lagging timelines in each loaded shard, each rounded up to MiB, plus one during the
 /// first prefetch. A server has caught up if its lag is at most that of the server that it replaces, so

@@ -29,8 +29,8 @@ use walbroker_client_core::consumer::Chunk;
 use walbroker_core::{Generation, Instant, Lsn, NodeId, ShardId, TimelineId};
 
 pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
-pub use self::lag::ShardLags;
-pub(super) use self::lag::{MAX_TIMELINE_LAG, PAUSED_LAG};
+pub(super) use self::lag::MAX_TIMELINE_LAG;
+pub use self::lag::{PAUSED_LAG, ShardLags};
 use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
 use self::pacing::ChangeBudgets;

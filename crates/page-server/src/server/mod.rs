@@ -32,6 +32,7 @@ use self::replay_threads::ReplayThreads;
 use self::shards::CheckpointWaiter;
 use crate::applied_log::AppliedLog;
 use crate::peers::{monitor_peers, watch_owners};
+use crate::probe_answers::ShardReport;
 use crate::service::MAX_CONCURRENT_READS;
 use crate::shard_tasks::ShardTask;
 use crate::shared::Shared;
@@ -53,8 +54,7 @@ pub(crate) type Reply<T> = oneshot::Sender<Result<T, Status>>;
 pub(crate) enum Command {
     ReadPage(PageRead),
     CheckpointShard(ShardId, Reply<()>),
-    /// Returns the views of the claimed shards.
-    ListShards(Reply<Vec<ShardView>>),
+    ReportShards(Reply<ShardReport>),
     MeasureLags(Reply<ShardLags>),
     /// See [`ShardTable::find_checkpoint_lsn`].
     FindCheckpointLsns(Vec<TimelineId>, Reply<Vec<(TimelineId, Lsn)>>),
@@ -211,6 +211,8 @@ impl Server {
     /// drops the queued chunks of a stream that a command replaces.
     fn handle_batch(&mut self, mut batch: ConsumerBatch, may_read_ahead: bool) {
         self.has_read_ahead = false;
+        // Behind its input, the event loop can run many batches between two ticks.
+        self.shared.context.liveness.record_tick();
         let is_fenced = |event| matches!(event, &ConsumerEvent::Fenced { .. });
         let may_read_ahead = may_read_ahead && !batch.events.iter().any(is_fenced);
         let outcome = self.shards.apply_chunks(&mut batch.chunks, |jobs| {
@@ -264,10 +266,11 @@ impl Server {
         match command {
             Command::ReadPage(read) => self.handle_read(read),
             Command::CheckpointShard(shard, reply) => self.request_checkpoint(shard, reply),
-            Command::ListShards(reply) => {
+            Command::ReportShards(reply) => {
+                let lags = self.measure_lags(now);
                 let shards = self.shards.iter_served_shards(true);
-                let views = shards.filter_map(|(shard, _)| self.shards.get_view(shard).cloned());
-                _ = reply.send(Ok(views.collect()))
+                let views = shards.filter_map(|(shard, _)| self.shards.get_view(shard));
+                _ = reply.send(Ok(ShardReport::new(views, lags)))
             }
             Command::MeasureLags(reply) => _ = reply.send(Ok(self.measure_lags(now))),
             Command::FindCheckpointLsns(timelines, reply) => {
