@@ -32,3 +32,15 @@ pub struct Checkpoint {
     /// In id order. The previous checkpoint need not have them.
     pub deleted_timelines: Vec<TimelineId>,
 }
+
+impl Checkpoint {
+    /// Iterates over [`Self::timelines`], and loads the next ones' changes into the processor's cache.
+    pub fn iter_timelines(&self) -> impl Iterator<Item = &TimelineCheckpoint> {
+        self.timelines.iter().enumerate().map(|(index, timeline)| {
+            let get_pages = |offset: usize| Some(&self.timelines.get(index + offset)?.pages);
+            get_pages(2).inspect(|pages| pages.prefetch_layers());
+            get_pages(1).inspect(|pages| pages.prefetch_frozen_buffers());
+            timeline
+        })
+    }
+}

@@ -19,6 +19,13 @@ const PAGE_OVERHEAD_BYTES: usize = 80;
 /// A buffered patch follows its page number, and has a header of 4 bytes.
 const ENTRY_HEADER_BYTES: usize = 8;
 
+/// An empty layer keeps space for this many buffers, which is the least that a vector allocates.
+const MAX_SPARE_BUFFER_COUNT: usize = 4;
+
+/// The most memory that an empty layer takes.
+pub(super) const EMPTY_LAYER_BYTES: usize =
+    size_of::<Layer>() + MAX_SPARE_BUFFER_COUNT * size_of::<Buffer>();
+
 /// Patches in log order.
 #[derive(Clone, Debug, Default)]
 struct Buffer {
@@ -109,6 +116,20 @@ impl Layer {
                     .end
                     .wrapping_add(offset),
             );
+        }
+    }
+
+    /// Starts loading the patches of a layer with few changes.
+    pub(super) fn prefetch_entries(&self) {
+        prefetch_object(&self.last_buffer.entries[..]);
+        prefetch_address(self.full_buffers.as_ptr());
+    }
+
+    /// Empties the layer for another timeline.
+    pub(super) fn clear_changes(&mut self, pool: &mut BufferPool) {
+        self.discard_changes(pool, Lsn(u64::MAX));
+        if self.full_buffers.capacity() > MAX_SPARE_BUFFER_COUNT {
+            self.full_buffers = Vec::new();
         }
     }
 

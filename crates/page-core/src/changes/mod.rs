@@ -8,6 +8,7 @@ mod pool;
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use walbroker_core::Lsn;
 use walbroker_core::prefetch::prefetch_object;
 
@@ -18,7 +19,7 @@ pub(super) use self::pool::{BufferPool, MIN_BUFFER_BYTES};
 #[derive(Clone, Debug, Default)]
 pub struct PageChanges {
     /// Oldest first, each with an LSN at or above the end of its last record.
-    frozen: Vec<(Lsn, Arc<Layer>)>,
+    frozen: SmallVec<[(Lsn, Arc<Layer>); 2]>,
     frozen_bytes: usize,
     active: Layer,
 }
@@ -78,12 +79,16 @@ impl PageChanges {
         }
     }
 
+    /// It needs what [`Self::prefetch_layers`] loads.
+    pub(super) fn prefetch_frozen_buffers(&self) {
+        (self.frozen.iter()).for_each(|(_, layer)| layer.prefetch_entries());
+    }
+
     /// Freezes the active layer, whose records end at or below `lsn`.
-    pub(super) fn freeze_layer(&mut self, lsn: Lsn) {
+    pub(super) fn freeze_layer(&mut self, pool: &mut BufferPool, lsn: Lsn) {
         if self.active.get_memory_bytes() > 0 {
-            let layer = std::mem::take(&mut self.active);
-            self.frozen_bytes += layer.get_memory_bytes();
-            self.frozen.push((lsn, Arc::new(layer)));
+            self.frozen_bytes += self.active.get_memory_bytes();
+            self.frozen.push((lsn, pool.swap_layer(&mut self.active)));
         }
     }
 
@@ -99,27 +104,16 @@ impl PageChanges {
     /// Frees the frozen changes that end at or below `lsn`. A buffer or a sorted page with a later
     /// change stays whole.
     pub(super) fn discard_changes(&mut self, pool: &mut BufferPool, lsn: Lsn) {
-        self.recycle_buffers(pool, lsn);
-        self.frozen.retain_mut(|(end_lsn, layer)| {
-            if *end_lsn <= lsn {
-                return false;
+        self.frozen_bytes = 0;
+        for (end_lsn, mut layer) in std::mem::take(&mut self.frozen) {
+            if end_lsn > lsn {
+                Arc::make_mut(&mut layer).discard_changes(pool, lsn);
             }
-            let layer = Arc::make_mut(layer);
-            layer.discard_changes(pool, lsn);
-            layer.get_memory_bytes() > 0
-        });
-        self.frozen_bytes = self
-            .frozen
-            .iter()
-            .map(|(_, layer)| layer.get_memory_bytes())
-            .sum();
-    }
-
-    /// Takes the buffers of the unshared layers that end at or below `lsn`, which must be dropped next.
-    pub(super) fn recycle_buffers(&mut self, pool: &mut BufferPool, lsn: Lsn) {
-        for (end_lsn, layer) in &mut self.frozen {
-            if let Some(layer) = Arc::get_mut(layer).filter(|_| *end_lsn <= lsn) {
-                layer.discard_changes(pool, lsn);
+            if end_lsn > lsn && layer.get_memory_bytes() > 0 {
+                self.frozen_bytes += layer.get_memory_bytes();
+                self.frozen.push((end_lsn, layer));
+            } else {
+                pool.return_layer(layer);
             }
         }
     }
@@ -151,7 +145,7 @@ mod tests {
                 changes.push_pooled_patch(&mut pool, page_number, offset as u16, &data, lsn);
                 patches.push((page_number, offset, data));
                 if action < 4 {
-                    changes.freeze_layer(lsn);
+                    changes.freeze_layer(&mut pool, lsn);
                     shared.extend((action % 2 == 0).then(|| changes.share_frozen_layers()));
                 }
                 if action < 2 {

@@ -1,4 +1,8 @@
-//! The buffers that hold patches.
+//! Reuses the memory of changes.
+
+use std::sync::Arc;
+
+use super::layer::{EMPTY_LAYER_BYTES, Layer};
 
 pub(crate) const MIN_BUFFER_BYTES: usize = 1 << 10;
 
@@ -36,6 +40,8 @@ fn find_class_index(byte_count: usize) -> usize {
 pub(crate) struct BufferPool {
     /// By the index of their class.
     buffers: [Vec<Vec<u8>>; CLASS_COUNT],
+    /// Empty and unshared.
+    layers: Vec<Arc<Layer>>,
     free_bytes: usize,
     /// The class that last gave up a buffer for another one.
     eviction_index: usize,
@@ -47,6 +53,7 @@ impl BufferPool {
     pub(crate) fn new(max_bytes: usize) -> Self {
         Self {
             buffers: [const { Vec::new() }; _],
+            layers: Vec::new(),
             free_bytes: max_bytes,
             eviction_index: 0,
             unsorted_bytes: 0,
@@ -70,6 +77,42 @@ impl BufferPool {
         (self.pop_buffer(index)).unwrap_or_else(|| Vec::with_capacity(get_class_bytes(index)))
     }
 
+    /// Replaces `active` with an empty layer, and returns its content.
+    pub(super) fn swap_layer(&mut self, active: &mut Layer) -> Arc<Layer> {
+        let mut layer = self.pop_layer().unwrap_or_default();
+        std::mem::swap(Arc::make_mut(&mut layer), active);
+        layer
+    }
+
+    fn pop_layer(&mut self) -> Option<Arc<Layer>> {
+        (self.layers.pop()).inspect(|_| self.free_bytes += EMPTY_LAYER_BYTES)
+    }
+
+    /// Takes `layer` and its buffers, unless it is shared.
+    pub(super) fn return_layer(&mut self, mut layer: Arc<Layer>) {
+        if let Some(unshared) = Arc::get_mut(&mut layer) {
+            unshared.clear_changes(self);
+            if self.reserve_bytes(EMPTY_LAYER_BYTES) {
+                self.layers.push(layer);
+            }
+        }
+    }
+
+    /// If the pool is full, it frees something for the next call. Otherwise the classes of an earlier load
+    /// would fill it for good.
+    fn reserve_bytes(&mut self, byte_count: usize) -> bool {
+        if let Some(free_bytes) = self.free_bytes.checked_sub(byte_count) {
+            self.free_bytes = free_bytes;
+            return true;
+        }
+        self.eviction_index = (self.eviction_index + 1) % (CLASS_COUNT + 1);
+        match self.eviction_index {
+            CLASS_COUNT => drop(self.pop_layer()),
+            index => drop(self.pop_buffer(index)),
+        }
+        false
+    }
+
     fn pop_buffer(&mut self, index: usize) -> Option<Vec<u8>> {
         let buffer = self.buffers.get_mut(index)?.pop()?;
         self.free_bytes += get_pooled_bytes(&buffer);
@@ -78,17 +121,12 @@ impl BufferPool {
 
     pub(crate) fn return_buffer(&mut self, mut buffer: Vec<u8>) {
         let index = find_class_index(buffer.capacity());
-        if index >= CLASS_COUNT || get_class_bytes(index) != buffer.capacity() {
-            return;
-        }
-        if let Some(free_bytes) = self.free_bytes.checked_sub(get_pooled_bytes(&buffer)) {
+        if index < CLASS_COUNT
+            && get_class_bytes(index) == buffer.capacity()
+            && self.reserve_bytes(get_pooled_bytes(&buffer))
+        {
             buffer.clear();
-            self.free_bytes = free_bytes;
             self.buffers[index].push(buffer);
-        } else {
-            // Otherwise the classes of an earlier load would fill the pool for good.
-            self.eviction_index = (self.eviction_index + 1) % CLASS_COUNT;
-            self.pop_buffer(self.eviction_index);
         }
     }
 }

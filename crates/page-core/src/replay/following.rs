@@ -53,7 +53,7 @@ impl Replay {
                 }
                 (timeline.position, timeline.pages) = (position, PageChanges::default());
             }
-            timeline.pages.freeze_layer(timeline.position.lsn);
+            timeline.pages.freeze_layer(pool, timeline.position.lsn);
             timeline.pages.discard_changes(pool, timeline.durable_lsn);
         });
         !is_covered

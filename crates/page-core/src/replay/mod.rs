@@ -23,7 +23,7 @@ use self::memory::{Cancellation, MemoryUsage};
 pub(super) use self::schedule::CheckpointTicket;
 use self::schedule::Schedule;
 pub(super) use self::timeline_table::PREFETCH_COUNT;
-use self::timeline_table::TimelineTable;
+use self::timeline_table::{Partition, TimelineTable};
 use super::changes::BufferPool;
 use super::{Checkpoint, PageChanges, ReplayPosition, TimelineCheckpoint};
 
@@ -221,9 +221,13 @@ impl Replay {
         for window in ids.chunks(PREFETCH_COUNT) {
             (self.timelines).prefetch_timelines(window.iter().copied(), |_| {});
             for id in window {
-                let timeline = self.timelines.get_mut(id).expect(TIMELINE_INVARIANT);
+                let Partition {
+                    timelines: states,
+                    pool,
+                } = self.timelines.get_partition_mut(*id);
+                let timeline = states.get_mut(id).expect(TIMELINE_INVARIANT);
                 if timeline.has_changes() {
-                    timeline.pages.freeze_layer(timeline.position.lsn);
+                    timeline.pages.freeze_layer(pool, timeline.position.lsn);
                     timelines.push(TimelineCheckpoint {
                         position: timeline.position.clone(),
                         pages: timeline.pages.share_frozen_layers(),
@@ -340,7 +344,7 @@ impl Replay {
             .flat_map(|unshared| &mut unshared.timelines)
         {
             let pool = &mut self.timelines.get_partition_mut(position.timeline).pool;
-            pages.recycle_buffers(pool, position.lsn);
+            pages.discard_changes(pool, position.lsn);
         }
         checkpoint
     }

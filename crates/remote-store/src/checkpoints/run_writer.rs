@@ -213,7 +213,7 @@ impl RunWriter {
             0,
         );
         let mut slice = TimeSlice::default();
-        for timeline in timelines {
+        for timeline in checkpoint.iter_timelines() {
             let entries = timeline.pages.list_deltas();
             for page_entries in entries.chunk_by(|left, right| left.0 == right.0) {
                 let page = PageKey {
