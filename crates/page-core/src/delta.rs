@@ -135,8 +135,6 @@ impl DeltaMerger {
         output: &mut Vec<u8>,
     ) {
         let deltas = deltas.filter(|delta| !delta.is_empty());
-        let is_image =
-            |delta: &[u8]| delta.len() == PATCH_HEADER_BYTES + PAGE_SIZE && has_page_image(delta);
         if let Some(later_count) = deltas.clone().rev().position(is_image) {
             let mut deltas = deltas.clone().skip(deltas.count() - later_count - 1);
             output.extend(deltas.next().expect("the image was found"));
@@ -206,6 +204,15 @@ pub fn has_page_image(mut delta: &[u8]) -> bool {
         }
     }
     false
+}
+
+/// Returns the page of a `delta` that is nothing but one patch over the whole page.
+pub fn find_page_image_mut(delta: &mut [u8]) -> Option<&mut [u8; PAGE_SIZE]> {
+    is_image(delta).then(|| delta.last_chunk_mut())?
+}
+
+fn is_image(delta: &[u8]) -> bool {
+    delta.len() == PATCH_HEADER_BYTES + PAGE_SIZE && has_page_image(delta)
 }
 
 /// Returns whether `delta` consists of whole patches that lie within a page.

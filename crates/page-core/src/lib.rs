@@ -15,7 +15,10 @@ pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, App
 pub use changes::PageChanges;
 pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{RunSize, plan_compaction};
-pub use delta::{DeltaMerger, Deltas, PageDelta, apply_delta, has_page_image, is_valid_delta};
+pub use delta::{
+    DeltaMerger, Deltas, PageDelta, apply_delta, find_page_image_mut, has_page_image,
+    is_valid_delta,
+};
 pub use event::PageServerEvent;
 pub use ownership::{
     EXIT_PERMIT_TIMEOUT, PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe,

@@ -5,11 +5,12 @@
 //! none, and a lost or reordered update costs only a store request.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::Weighter;
-use quick_cache::sync::Cache;
+use quick_cache::sync::{Cache, EntryAction, EntryResult};
 use walbroker_core::{Lsn, ShardId};
 use walbroker_page_core::{
     Checkpoint, CheckpointView, DeltaMerger, Deltas, PAGE_SIZE, TimelineCheckpoint, has_page_image,
@@ -20,6 +21,9 @@ use walbroker_remote_store::{RemoteStore, StoreError};
 /// An estimate of an entry's slot, its share of the hash table and its allocations' headers.
 const ENTRY_OVERHEAD_BYTES: usize = 192;
 
+/// The limit on an entry's space for later patches.
+const MAX_SPACE_BYTES: usize = PAGE_SIZE / 8;
+
 /// Pages keep this fraction of `cache_size`, however large the indexes are.
 const MIN_CAPACITY_DIVISOR: u64 = 8;
 
@@ -28,7 +32,7 @@ struct PageWeighter;
 
 impl Weighter<PageKey, PageContent> for PageWeighter {
     fn weight(&self, _: &PageKey, content: &PageContent) -> u64 {
-        (ENTRY_OVERHEAD_BYTES + content.delta.len()) as u64
+        (ENTRY_OVERHEAD_BYTES + content.get_memory_bytes()) as u64
     }
 }
 
@@ -41,10 +45,29 @@ pub(crate) struct ContentBuilder {
 
 impl ContentBuilder {
     pub(crate) fn build_content<'a>(&mut self, lsn: Lsn, deltas: impl Deltas<'a>) -> PageContent {
+        self.merge_deltas(deltas);
+        PageContent::new(lsn, &self.buffer, self.buffer.len())
+    }
+
+    /// A page that has changed twice gets space for further patches, so that most changes need no merge.
+    fn extend_content<'a>(
+        &mut self,
+        base: &'a PageContent,
+        lsn: Lsn,
+        deltas: impl Deltas<'a>,
+    ) -> PageContent {
+        self.merge_deltas(std::iter::once(base.get_delta()).chain(deltas));
+        let delta_bytes = self.buffer.len();
+        if !base.get_delta().is_empty() && !has_page_image(&self.buffer) {
+            let space_bytes = (delta_bytes / 2).min(MAX_SPACE_BYTES);
+            self.buffer.resize(delta_bytes + space_bytes, 0);
+        }
+        PageContent::new(lsn, &self.buffer, delta_bytes)
+    }
+
+    fn merge_deltas<'a>(&mut self, deltas: impl Deltas<'a>) {
         self.buffer.clear();
         self.merger.merge_deltas(deltas, true, &mut self.buffer);
-        let delta = self.buffer[..].into();
-        PageContent { lsn, delta }
     }
 }
 
@@ -173,7 +196,7 @@ impl PageCache {
             if let Some(lsn) = view.find_lsn(page.timeline)
                 && content.lsn >= view.find_page_lsn(page)
             {
-                self.insert_page(page, PageContent { lsn, ..content });
+                self.insert_page(page, content.with_lsn(lsn));
             }
             slice.yield_if_due().await;
         }
@@ -221,7 +244,7 @@ impl PageCache {
                 && page_numbers.binary_search(&page.page_number).is_err()
                 && content.lsn >= base.find_page_lsn(page)
             {
-                self.insert_page(page, PageContent { lsn, ..content });
+                self.insert_page(page, content.with_lsn(lsn));
             }
             slice.yield_if_due().await;
         }
@@ -232,32 +255,54 @@ impl PageCache {
     async fn apply_changes(&self, base: &ShardView, changes: &Checkpoint) -> bool {
         let (mut builder, mut slice) = (ContentBuilder::default(), TimeSlice::default());
         let mut is_complete = true;
-        for TimelineCheckpoint { position, pages } in &changes.timelines {
+        for TimelineCheckpoint { position, pages } in changes.iter_timelines() {
             let (timeline, entries) = (position.timeline, pages.list_deltas());
             for page_entries in entries.chunk_by(|left, right| left.0 == right.0) {
                 let page = PageKey {
                     timeline,
                     page_number: page_entries[0].0,
                 };
-                let cached = self.get_page(page).unwrap_or_default();
                 let deltas = page_entries.iter().map(|(_, delta)| *delta);
-                if !deltas.clone().any(has_page_image) && cached.lsn < base.find_page_lsn(page) {
-                    is_complete = false;
-                // Older changes on top of a newer page would give a page that never existed.
-                } else if cached.lsn < position.lsn {
-                    let deltas = std::iter::once(&cached.delta[..]).chain(deltas);
-                    self.insert_page(page, builder.build_content(position.lsn, deltas));
+                let min_lsn = match deltas.clone().any(has_page_image) {
+                    true => Lsn(0),
+                    false => base.find_page_lsn(page),
+                };
+                let lsns = min_lsn..position.lsn;
+                if let Some(cached) = self.update_in_place(page, &lsns, deltas.clone()) {
+                    is_complete &= cached.lsn >= min_lsn;
+                    // Older changes on top of a newer page would give a page that never existed.
+                    if lsns.contains(&cached.lsn) {
+                        self.insert_page(page, builder.extend_content(&cached, lsns.end, deltas));
+                    }
                 }
                 slice.yield_if_due().await;
             }
         }
         is_complete
     }
+
+    /// Applies `deltas`, which bring `page` from any of `lsns` to their end. If that is not possible in
+    /// place, it returns the entry, or the default.
+    fn update_in_place<'a>(
+        &self,
+        page: PageKey,
+        lsns: &Range<Lsn>,
+        deltas: impl Deltas<'a>,
+    ) -> Option<PageContent> {
+        let update = |_: &PageKey, cached: &mut PageContent| {
+            let is_updated =
+                lsns.contains(&cached.lsn) && cached.try_apply_deltas(lsns.end, deltas);
+            EntryAction::Retain((!is_updated).then(|| cached.clone()))
+        };
+        match self.pages.entry(&page, Some(Duration::ZERO), update) {
+            EntryResult::Retained(unchanged) => unchanged,
+            _ => Some(PageContent::default()),
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
     use std::sync::Arc;
 
     use futures::future::BoxFuture;
@@ -480,6 +525,41 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn update_in_place_is_exact_and_leaves_the_content_of_a_read_unchanged() {
+        let (cache, base) = (PageCache::new(1 << 20), ShardView::new(ShardId(0)));
+        let page = PageKey {
+            timeline: TimelineId::default(),
+            page_number: 0,
+        };
+        let build_page = |content: &PageContent| {
+            let mut page = [0; PAGE_SIZE];
+            apply_delta(content.get_delta(), &mut page);
+            page
+        };
+        let (mut random, mut expected) = (SmallRng::seed_from_u64(1), [0; PAGE_SIZE]);
+        let (mut address, mut in_place_counts) = (std::ptr::null(), [0; 2]);
+        for lsn in 1..400 {
+            let read = (lsn % 7 == 0).then(|| (cache.get_page(page).unwrap(), expected));
+            let data = vec![lsn as u8; if lsn == 200 { PAGE_SIZE } else { 100 }];
+            let offset = random.random_range(0..=PAGE_SIZE - data.len());
+            expected[offset..][..data.len()].copy_from_slice(&data);
+            let mut changes = create_changes(lsn..lsn);
+            (changes.timelines[0].pages).push_patch(0, offset as u16, &data, Lsn(lsn));
+            assert!(cache.apply_changes(&base, &changes).await);
+            let content = cache.get_page(page).unwrap();
+            assert!(content.lsn == Lsn(lsn) && build_page(&content) == expected);
+            assert!(read.is_none_or(|(content, expected)| build_page(&content) == expected));
+            let delta = content.get_delta();
+            let is_in_place = std::mem::replace(&mut address, delta.as_ptr()) == delta.as_ptr();
+            in_place_counts[usize::from(has_page_image(delta))] += u32::from(is_in_place);
+        }
+        assert!(
+            in_place_counts.iter().all(|&count| count > 50),
+            "{in_place_counts:?}"
+        );
+    }
+
+    #[tokio::test]
     async fn entry_is_exact_after_overlapping_skipped_and_reordered_changes() {
         let (directory, catalog_version) = (tempfile::tempdir().unwrap(), CatalogVersion(1));
         let (writer, view) = claim_shard(&directory, &PageCache::new(1 << 20)).await;
@@ -510,7 +590,7 @@ mod tests {
                 }
                 let (content, mut actual) =
                     (cache.get_page(page).unwrap_or_default(), [0; PAGE_SIZE]);
-                apply_delta(&content.delta, &mut actual);
+                apply_delta(content.get_delta(), &mut actual);
                 let mut expected = Vec::from_iter(0..=expected_lsn as u8);
                 expected[0] = expected_lsn as u8;
                 expected.resize(PAGE_SIZE, 0);

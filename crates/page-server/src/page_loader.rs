@@ -32,7 +32,7 @@ impl PageSnapshot {
     /// Returns the page and the LSN at which it is exact. `base` has the view's changes, or later ones.
     pub(crate) fn build_page(&self, base: &PageContent) -> (Bytes, Lsn) {
         let mut page = Box::new([0; PAGE_SIZE]);
-        apply_delta(&base.delta, &mut page);
+        apply_delta(base.get_delta(), &mut page);
         if base.lsn < self.recent.lsn {
             apply_delta(&self.recent.delta, &mut page);
         }

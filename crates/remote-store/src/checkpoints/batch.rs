@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use walbroker_core::Lsn;
 
 use super::block::{Block, PageKey};
+use super::page_content::PageContent;
 use super::part::PART_BYTES;
 use super::view::ShardView;
 use crate::{RemoteStore, StoreError};
@@ -16,13 +16,6 @@ use crate::{RemoteStore, StoreError};
 const MAX_GAP_BLOCKS: usize = 4;
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
-
-/// A page as it is at `lsn`: zeros overwritten by `delta`. The default holds for every page.
-#[derive(Clone, Debug, Default)]
-pub struct PageContent {
-    pub lsn: Lsn,
-    pub delta: Arc<[u8]>,
-}
 
 /// Pages that are read together. Adding them in ascending order gives the fewest requests.
 pub struct PageBatch {
@@ -71,7 +64,7 @@ impl PageBatch {
             self.request_bytes +=
                 (blocks[block_index].range.end - blocks[added].range.start) as usize;
         }
-        self.base_bytes += size_of::<(PageKey, PageContent)>() + base.delta.len();
+        self.base_bytes += size_of::<(PageKey, PageContent)>() + base.get_delta().len();
         self.pages.push((page, base));
     }
 
@@ -157,7 +150,7 @@ impl PageBatch {
         self.pages.iter().map(|(page, base)| {
             let blocks = self.view.find_blocks(*page, base.lsn).into_iter().rev();
             let deltas = blocks.filter_map(|key| self.blocks[&key].find_delta(*page));
-            let deltas = [&base.delta[..]].into_iter().chain(deltas).collect();
+            let deltas = [base.get_delta()].into_iter().chain(deltas).collect();
             (*page, self.view.find_page_lsn(*page), deltas)
         })
     }

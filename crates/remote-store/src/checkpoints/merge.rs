@@ -61,7 +61,7 @@ impl RunWriter {
                     .filter(|content| {
                         // Otherwise the whole page would be larger than the deltas that it replaces.
                         let is_whole = self.is_base
-                            || has_page_image(&content.delta) && has_image(&inputs.runs, page);
+                            || has_page_image(content.get_delta()) && has_image(&inputs.runs, page);
                         is_whole && Some(content.lsn) <= latest.find_lsn(page.timeline)
                     });
                 batch.add_page(page, cached.unwrap_or_default());

@@ -13,9 +13,10 @@ use walbroker_catalog::Catalog;
 use walbroker_core::{FormatLevel, ShardId, TimelineId};
 use walbroker_page_core::{Checkpoint, CheckpointView, ReplayPosition};
 
-use super::batch::{PageBatch, PageContent};
+use super::batch::PageBatch;
 use super::block::PageKey;
 use super::list_budget::ListReservation;
+use super::page_content::PageContent;
 use super::page_list::{PackedLists, PageChunk, PageList};
 use super::part::{PART_BYTES, PartBuilder, PartIndex};
 use super::part_buffers::PartBuffers;

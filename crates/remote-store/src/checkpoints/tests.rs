@@ -140,10 +140,7 @@ fn create_key(timeline: u128, page_number: u32) -> PageKey {
 fn create_content(lsn: u64, page: &[u8]) -> PageContent {
     let mut delta = PageDelta::default();
     delta.push_patch(0, page);
-    PageContent {
-        lsn: Lsn(lsn),
-        delta: delta.as_bytes().into(),
-    }
+    PageContent::new(Lsn(lsn), delta.as_bytes(), delta.as_bytes().len())
 }
 
 /// Fills `pages` of each of `timelines` with `value`, which is also their LSN.

@@ -1,0 +1,64 @@
+//! The content of a page in memory.
+
+use std::sync::Arc;
+
+use walbroker_core::Lsn;
+use walbroker_page_core::{Deltas, apply_delta, find_page_image_mut};
+
+/// A page as it is at `lsn`: zeros overwritten by a delta. The default holds for every page.
+#[derive(Clone, Debug, Default)]
+pub struct PageContent {
+    pub lsn: Lsn,
+    /// The delta, and space for later patches.
+    buffer: Arc<[u8]>,
+    delta_bytes: usize,
+}
+
+impl PageContent {
+    /// The delta is the first `delta_bytes` of `buffer`.
+    pub fn new(lsn: Lsn, buffer: &[u8], delta_bytes: usize) -> Self {
+        Self {
+            lsn,
+            buffer: buffer.into(),
+            delta_bytes,
+        }
+    }
+
+    /// Returns the same page at `lsn`, up to which it is unchanged.
+    #[must_use]
+    pub fn with_lsn(self, lsn: Lsn) -> Self {
+        Self { lsn, ..self }
+    }
+
+    /// Returns the encoded delta.
+    pub fn get_delta(&self) -> &[u8] {
+        &self.buffer[..self.delta_bytes]
+    }
+
+    /// Returns the size of its allocation.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Brings the page to `lsn` without an allocation. It changes nothing and returns false if `deltas` do not
+    /// fit, or a clone shares the content.
+    pub fn try_apply_deltas<'a>(&mut self, lsn: Lsn, deltas: impl Deltas<'a>) -> bool {
+        let Some(buffer) = Arc::get_mut(&mut self.buffer) else {
+            return false;
+        };
+        let (delta, mut space) = buffer.split_at_mut(self.delta_bytes);
+        if let Some(page) = find_page_image_mut(delta) {
+            deltas.for_each(|delta| apply_delta(delta, page));
+        } else if deltas.clone().map(<[u8]>::len).sum::<usize>() <= space.len() {
+            for delta in deltas {
+                let target = space.split_off_mut(..delta.len()).expect("the deltas fit");
+                target.copy_from_slice(delta);
+                self.delta_bytes += delta.len();
+            }
+        } else {
+            return false;
+        }
+        self.lsn = lsn;
+        true
+    }
+}
