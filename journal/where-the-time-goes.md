@@ -30,3 +30,77 @@ on its main thread, and its memory grew throughout, to 2.6 GiB.
 1. Does a zone's loss stay within 30 ms at p99 and 250 ms at most, after ten minutes, when each node has its own disk? On one machine the shared disk decides
    every tail. Nine log nodes and six page servers answer that.
 2. Do the catalog, the broker, wake-ups and a zone's loss behave with 20 million timelines on 90 log nodes and 45 page servers? No machine holds those.
+
+## The region at `b0e24406`
+
+### The machines
+
+90 log nodes, 45 page servers and 30 generators had 4 virtual cores each, and the broker and 16 store machines 8. Each generator ran a
+[share](../docs/testing.md#a-load-that-needs-several-machines) with two writers. Settings were the defaults, with TLS, a disk budget of 16 GiB, and 25 and 200 ms
+of store latency. A writer's timelines belong to one or two page servers, which is kinder than a gateway's. Stalls are sampled on 15,000 timelines with `get_page`, so they
+include a round trip. Every figure is from one run.
+
+**The hosts were oversubscribed, and that sets every tail.** They withheld 0.4 cores from the median log node, 1.9 from the 90th percentile and 2.6 from the worst. The network is
+a user-space tunnel, which took another 0.3 to 0.5 cores. Under load a bare round trip took 4.4 ms at the median and 75 ms at p99, and a bare synced 4 KiB write 0.55 and 16 ms.
+The fastest tunnel sent about 500 MB/s. No disk was the limit: they were at most half busy.
+
+Shares are those of a log node's event loop, as the mean over the 90% of machines that lost the least to their host. *Processor* is the rest: runnable, but
+in the run queue or withheld. Times are for 50%, 90% and the last of the machines.
+
+### The table
+
+The fleet did not carry the whole load, so the table has three rows for each phase of it.
+
+| Phase | 50% / 90% / last | Single requests, p50 / p99 | Limit, and how it is counted | Computing / kernel / disk / input / processor, % | Why the last were last |
+|---|---|---|---|---|---|
+| Start of empty nodes | 2.3 / 2.8 / 3.1 s | | 0.5 s: about ten store requests in turn | | All waited for the catalog |
+| Creation through the nodes | Stopped after 80 s at 2 million; 15 minutes for all | One request for a million: 88 s | 5 s: 160 ns for each timeline on one core, and 1 GB through a tunnel | 3 / 1 / 0 / 95 / 1 | Everything waited for one thread. Three committers computed the same requests, and raced |
+| Creation of 15 million, offline | 361 s | 24 / 33 s for a million | 4 s | One core of the command | |
+| Start after that, until every replica exists | 133 / 138 / 146 s | Page servers ready: 61 / 96 / 126 s | 4 s, likewise | 17 / 3 / 2 / 71 / 6 | No tail: each node applies a million in 9 s, and nobody commits meanwhile |
+| Opening a million timelines, with 26 GB | 6.8 / 12.2 / 14.1 s | | 5 s: three copies through each generator's tunnel | 21 / 15 / 5 / 46 / 13 | The generators' tunnels |
+| **Steady load** | Each generator's commit p99 | Commit | | | |
+| 4.6 million timelines, a third of the appends | 53 / 87 / 154 ms | 15 / 180 ms | 5.5 / 75 ms: a bare round trip, a sync and half a tick | 32 / 20 / 18 / 15 / 15 | Slower machines |
+| 19.7 million, a third | | 27 ms / 10 s; 1% failed | The same | 44 / 16 / 9 / 8 / 24 | Timelines with two replicas on slow machines |
+| 19.7 million, all 3 million a second | 48 / 61 / 66 s | 213 ms / 59 s; **35% failed** | 7.8 / 147 ms | 58 / 14 / 1 / 1 / 26 | Every loop was saturated, half of it in `malloc` |
+| **A zone's loss for 20 s** | Page servers have two sources again | Delivery stall, calm and in the loss | | | |
+| 4.6 million, a third | 9.5 / 11.5 / over 20 s | 18 / 254 ms, and 36 / 1,245 ms | 6 / 43 ms: a hop and the probe's round trip | 39 / 18 / 15 / 14 / 14 | A slow survivor is in every quorum. The peak is 5 to 8 s after the cut, when standbys are replaced |
+| 19.7 million, a third | 16 / over 20 s | 28 / 688 ms, and 34 / 885 ms | The same | 50 / 16 / 9 / 9 / 16 | The same; 6% of the appends failed |
+| 19.7 million, all | Over 20 s | 143 / 1,999 ms, and 180 / 2,163 ms | | 57 / 14 / 2 / 2 / 26 | Overload; 56% failed |
+| **Its return** | Log nodes have caught up | Commit, for 20 s | | Of the survivors | |
+| 4.6 million, a third | 22 / 57 / over 70 s | 51 ms / 9.4 s | 0.6 s: 310 MB through a tunnel | 48 / 17 / 7 / 6 / 23 | The last four were the four with the least processor time |
+| 19.7 million, a third | 31 / over 46 s | 168 ms / 20 s | 0.6 s | 62 / 14 / 3 / 2 / 19 | |
+| 19.7 million, all | Over 25 s | 1 s / 22 s | 2 s | 59 / 12 / 0 / 1 / 28 | |
+
+A page server's main thread had 40 / 12 / 0 / 30 / 18 at a third of the load, 49 / 11 / 0 / 9 / 32 at the return, and 53 / 11 / 0 / 7 / 30 at the whole load. The broker took 1.0 to 1.4 cores and 870 MiB.
+With 19.7 million timelines a log node had 1.6 GiB, and a page server 4.3 to 5.4 GiB.
+
+An append *fails* when its writer's buffer is full. At the whole load 5,657 reads timed out too. No read was wrong, and afterwards every active timeline reopened with all its acknowledged records.
+Only 210,000 of the sleeping timelines were woken, at the region's rate, because the shares had not been created whole.
+
+### Pushing further
+
+These ran in turn with 4.6 million timelines and a third of the appends. Their p99 values include the slow machines' backlog from the return.
+
+| Case | Result |
+|---|---|
+| 15,000 wake-ups a second for 10 s | No effect: the first commit took 70 / 475 ms, against 47 / 426 ms |
+| 5,000 single creations a second for 20 s | **The catalog collapsed.** A third were created, and every client failed after 60 s |
+| The broker restarts | It had 90% of its 4.3 million registrations after 6.7 s, and 97% after 8.7 s. Commits did not notice |
+| A log node returns with an empty disk | It had verified 156,000 replicas and 1.8 GB after 15 s. One generator's buffers overflowed |
+| A page server restarts | Ready after 10 s, and with two sources for every timeline after 40 s |
+
+### The hard cases
+
+1. **A zone's return is worse than its loss.** Replicas catch up, page servers subscribe again and shards move back, all at once and all from the survivors. Their streams rose from
+   52,000 to 84,000, and their egress doubled. The returning replica lags, so the slowest survivor stays in every quorum.
+2. **Shard ownership cascaded at the return.** After 70 s, five page servers had no shard and others 29, for a nominal 16. Cut-off servers had believed themselves connected, and committed their failovers when the cut ended.
+3. **Slow nodes cost more than dead ones.** A node with half of its processor time never catches up, and nothing moves load away from it. Placement also balances counts and not bytes: the busiest
+   node appended 2.1 times the median.
+4. **Retries saturate the committers.** Each waiting proposal is a call of its own, and goes to a further committer every 1.5 s. Their main threads then did nothing else, so those nodes stopped
+   reporting, and segments waited over 30 s. It ended when the clients gave up.
+5. **The allocator slows down with the heap's history.** `_int_malloc` was 4% to 7% of a log node in a small fleet, and 22% and 32% of the two that were profiled in the last run, all on the event loop.
+6. **One key is read for every segment.** `catalog/identity/marker` took 1,700 GETs a second at a third of the load, and 9,100 while a million idle timelines were archived. At the whole load its store
+   machine lost 4.6 of 8 cores, and log reads failed in the whole fleet.
+7. **Checkpoints are larger than the log:** 690 MB/s of PUTs for 500 MB/s.
+
+My wrong guess was that creation would scale with the clients, since their requests share commits. The time spent on that and on the offline creation was a third of the run's cost.
