@@ -24,7 +24,8 @@ use walbroker_proto::Identity;
 
 use crate::support::{BINARY, TIMEOUT, TestCluster, wait_until};
 
-const APPEND_INTERVAL: Duration = Duration::from_millis(50);
+/// Shared by the busy timelines.
+const APPENDS_PER_SECOND: u32 = 4000;
 const TIMELINES_PER_TENANT: usize = 10;
 const PARALLEL_WRITE_COUNT: usize = 2000;
 const CALM_DURATION: Duration = Duration::from_secs(5);
@@ -46,7 +47,7 @@ struct Arguments {
     /// How many of them get one record, and then sleep
     #[arg(long, default_value_t = 50_000)]
     written_timelines: usize,
-    /// How many further ones get 20 records a second
+    /// How many further ones share 4,000 appends a second
     #[arg(long, default_value_t = 200)]
     busy_timelines: usize,
     #[arg(long, default_value_t = 3)]
@@ -70,10 +71,15 @@ fn encode_record() -> Vec<u8> {
     record
 }
 
-async fn probe_timeline(client: &Client, timeline: TimelineId, max_millis: &AtomicU64) {
+async fn probe_timeline(
+    client: &Client,
+    timeline: TimelineId,
+    interval: Duration,
+    max_millis: &AtomicU64,
+) {
     let writer = client.open_writer(timeline).await.unwrap();
-    let start_time = Instant::now() + APPEND_INTERVAL.mul_f64(rand::random());
-    let mut ticks = interval_at(start_time, APPEND_INTERVAL);
+    let start_time = Instant::now() + interval.mul_f64(rand::random());
+    let mut ticks = interval_at(start_time, interval);
     // The first append that a delay affects has the worst latency.
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
@@ -90,12 +96,13 @@ fn start_probes(cluster: &TestCluster, timelines: Vec<TimelineId>) -> Arc<Atomic
     settings.timeout = TIMEOUT;
     let max_millis = Arc::new(AtomicU64::new(0));
     let result = max_millis.clone();
+    let interval = Duration::from_secs(timelines.len() as u64) / APPENDS_PER_SECOND;
     let run_probes = async move {
         let client = Client::connect_without_listing(&settings).await.unwrap();
         join_all(
             timelines
                 .iter()
-                .map(|&id| probe_timeline(&client, id, &max_millis)),
+                .map(|&id| probe_timeline(&client, id, interval, &max_millis)),
         )
         .await
     };

@@ -233,6 +233,36 @@ async fn appended_bytes_survive_deletions_crashes_and_moves_or_are_unknown() {
 }
 
 #[tokio::test]
+async fn branch_counts_none_of_its_parents_bytes() {
+    let fixture = Fixture::start(|_| {}).await;
+    let parent_bytes = 2 * SEGMENT_BYTES + 100;
+    let parent = fixture
+        .create_timeline(7, parent_bytes as usize)
+        .await
+        .to_string();
+    let branch = fixture.run_command(&["timeline", "branch", &parent]).await;
+    assert_eq!(fixture.fetch_appended_bytes().await, [(7, parent_bytes)]);
+    let branch = branch["id"].as_str().unwrap().parse().unwrap();
+    let writer = fixture.client.open_writer(branch).await.unwrap();
+    writer
+        .append(vec![2; SEGMENT_BYTES as usize])
+        .await
+        .unwrap();
+    let appended_bytes = parent_bytes + SEGMENT_BYTES;
+    wait_until("each byte is either retained or stored", async || {
+        let row = &fixture.run_command(&["usage"]).await["tenants"][0];
+        assert_eq!(row["appended_bytes"], appended_bytes);
+        row["retained_bytes"] == 200 && row["stored_bytes"] == appended_bytes - 200
+    })
+    .await;
+    let deletion = fixture
+        .run_command(&["timeline", "delete", "--tenant=7", "--yes"])
+        .await;
+    assert_eq!(deletion["deleted"].as_array().unwrap().len(), 2);
+    assert_eq!(fixture.fetch_appended_bytes().await, [(7, appended_bytes)]);
+}
+
+#[tokio::test]
 async fn usage_covers_each_acknowledged_byte_while_busy_timelines_are_deleted() {
     const RECORD_BYTES: u64 = 100;
     let fixture = Fixture::start(|_| {}).await;

@@ -12,7 +12,7 @@ use walbroker_proto::v1::{CreateTimelineRequest, DescribeTimelineRequest, Hold, 
 use super::{
     TENANT, WRITER, build_creation, connect_stub, create_timeline, expect_reason, start_cluster,
 };
-use crate::support::{expect_failure, expect_success, wait_until};
+use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
 
 const SEGMENT_BYTES: u64 = 16 << 10;
 
@@ -40,7 +40,13 @@ async fn wait_for_trim(client: &Client, timeline: TimelineId, start_lsn: u64, en
 
 #[tokio::test]
 async fn trimming_follows_the_lowest_hold_through_a_restart() {
-    let mut cluster = start_cluster().await;
+    let mut cluster = TestCluster::start(|settings| {
+        settings.use_tls = true;
+        (settings.page_server_count, settings.gateway_count) = (0, 2);
+        // An idle replica trims its held segments.
+        settings.log_node_arguments = vec!["--hibernation-delay=24h".into()];
+    })
+    .await;
     let client = cluster.connect_client().await;
     let creation = CreateTimelineRequest {
         segment_size: SEGMENT_BYTES,

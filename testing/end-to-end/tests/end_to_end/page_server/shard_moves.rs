@@ -31,7 +31,12 @@ pub(super) async fn wait_for_shard_counts(fixture: &Fixture, expected: &[usize])
 
 /// Returns the first server's timelines. Its store requests have the caller name `owner_name`.
 pub(super) async fn start_owner_and_successor(owner_name: &str) -> Fixture {
-    let (mut cluster, store) = create_cluster(|settings| settings.page_server_count = 2).await;
+    let (mut cluster, store) = create_cluster(|settings| {
+        settings.page_server_count = 2;
+        // A timeline that hibernates has no stream.
+        settings.log_node_arguments = vec!["--hibernation-delay=24h".into()];
+    })
+    .await;
     cluster.get_node_mut(FIRST_SERVER).store = store.get_store_settings(owner_name);
     let mut fixture = Fixture::start_cluster(cluster, store).await;
     let catalog = fixture.fetch_catalog().await;
