@@ -127,11 +127,14 @@ impl LogNodeProcess {
     }
 
     fn report_deleted_ends(&mut self, environment: &mut Environment<'_>) {
+        if environment.now < self.report_time {
+            return;
+        }
+        self.report_time = environment.now + Duration::from_secs(1);
         let node = environment.id.node;
         let timelines = self.catalog.current.iter_awaited_ends(node);
         let ends = Vec::from_iter(timelines.filter_map(|id| self.node.find_deleted_end(id)));
-        if !ends.is_empty() && environment.now >= self.report_time {
-            self.report_time = environment.now + Duration::from_secs(1);
+        if !ends.is_empty() {
             let changes = vec![walbroker_catalog::Change::ReportDeletedEnds { node, ends }];
             (environment.world)
                 .send_store_request(environment.id, StoreRequest::CommitChanges(changes));

@@ -67,3 +67,23 @@ fn appended_bytes_cover_every_commit_and_never_fall() {
     }
     assert!(answer_count > 3 * 128, "{answer_count}");
 }
+
+#[test]
+fn deleted_bytes_survive_a_crash_of_all_replicas_before_their_reports() {
+    for seed in 0..32 {
+        let mut simulation = start_scenario(seed);
+        simulation.commit_bytes(500);
+        simulation.run_for(Duration::from_millis(31 * seed));
+        assert!(simulation.commit_change(Change::DeleteTimeline(TIMELINE)));
+        simulation.wait_until(10, |simulation| {
+            (MEMBERS.iter()).all(|&node| simulation.get_progress(node, TIMELINE).is_none())
+        });
+        restart_members(&mut simulation, Shutdown::Crash);
+        simulation.check_convergence();
+        assert_eq!(
+            simulation.count_appended_bytes(Duration::ZERO),
+            Some(500),
+            "seed {seed}"
+        );
+    }
+}
