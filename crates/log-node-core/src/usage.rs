@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use walbroker_catalog::{Catalog, TimelineSpec};
-use walbroker_core::progress::Progress;
+use walbroker_core::protocol::Alarm;
 use walbroker_core::{Lsn, Membership, NodeId, TenantId, TimelineId};
+
+use crate::LogNode;
 
 /// The part of a verified replica's progress that a census needs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,10 +22,13 @@ pub struct Positions {
     pub start_lsn: Lsn,
 }
 
-impl Positions {
-    /// Returns `None` for an unverified replica, which may lack bytes that it has acknowledged.
-    pub fn from_progress(progress: Progress) -> Option<Self> {
-        progress.is_verified.then_some(Self {
+impl LogNode {
+    /// Returns `None` unless the node has a replica with every byte that it has acknowledged.
+    pub fn find_positions(&self, timeline: TimelineId) -> Option<Positions> {
+        let replica = self.replicas.get_replica(timeline);
+        let is_lost = replica.is_some_and(|replica| replica.alarm == Some(Alarm::LogLost));
+        let progress = self.find_progress(timeline)?;
+        (progress.is_verified && !is_lost).then_some(Positions {
             flush_lsn: progress.flush_lsn,
             commit_lsn: progress.commit_lsn,
             uploaded_lsn: progress.uploaded_lsn,

@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 use walbroker_core::{FormatLevel, NodeId, TenantId, TimelineId};
 use walbroker_log_node_core::LogNode;
-use walbroker_log_node_core::usage::{Positions, UsageReport};
+use walbroker_log_node_core::usage::UsageReport;
 use walbroker_proto::Identity;
 use walbroker_proto::v1::{
     GetReplicaPositionsRequest, GetReplicaPositionsResponse, GetUsageRequest, GetUsageResponse,
@@ -161,9 +161,10 @@ impl usage_server::Usage for UsageService {
             ids.iter()
                 .map(|&id| TimelineId::from(u128::from_be_bytes(id))),
         );
-        let find_positions =
-            |node: &LogNode, timeline| Positions::from_progress(node.find_progress(timeline)?);
-        let answers = self.usage.query_timelines(&timelines, find_positions).await;
+        let answers = self
+            .usage
+            .query_timelines(&timelines, LogNode::find_positions)
+            .await;
         Ok(Response::new(encode_positions(
             &answers.map_err(convert_error)?,
         )))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use walbroker_log_node_core::usage::{Census, Positions};
+use walbroker_log_node_core::usage::Census;
 
 use crate::process::LogNodeProcess;
 use crate::{LOG_NODES, Simulation};
@@ -21,10 +21,9 @@ impl Simulation {
                 self.run_for(delay);
                 for timeline in probes.iter().map(|probe| probe.spec.id) {
                     let process = self.find_process::<LogNodeProcess>(node);
-                    let progress = process.and_then(|it| it.node.find_progress(timeline));
                     answers.insert(
                         (node, timeline),
-                        progress.and_then(Positions::from_progress),
+                        process.and_then(|it| it.node.find_positions(timeline)),
                     );
                 }
             }
