@@ -47,10 +47,10 @@ use self::lifecycle::deletions::DeletedReplicas;
 use self::lifecycle::hibernation::HibernationTable;
 pub use self::lifecycle::metadata::MetadataError;
 use self::lifecycle::metadata::{NodeMetadata, encode_metadata};
-pub use self::lifecycle::recovery::{NodeIdentity, Startup};
+pub use self::lifecycle::recovery::{DecodedState, NodeIdentity, Startup};
 pub use self::lifecycle::removed_disk::find_lost_lsn;
 pub use self::lifecycle::stored_history::{
-    ReplicaSummary, StoredReplica, list_stored_replicas, list_tail_extents, read_catalog_position,
+    ReplicaSummary, StoredReplica, list_stored_replicas, read_catalog_position,
 };
 pub use self::load::admission::TenantLimits;
 use self::replica::Replica;

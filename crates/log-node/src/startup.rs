@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use walbroker_catalog::CatalogScope;
 use walbroker_catalog::registration::DiskState;
 use walbroker_client::internal::Clock;
-use walbroker_core::{ClusterId, Generation};
+use walbroker_core::storage::{StoredState, StoredTimeline};
+use walbroker_core::{ClusterId, Generation, Instant};
 use walbroker_log_node_core::{
-    DiskVerification, LogNode, NodeIdentity, Startup, list_tail_extents, read_catalog_position,
+    DecodedState, DiskVerification, LogNode, MetadataError, NodeIdentity, Startup,
+    read_catalog_position,
 };
 use walbroker_log_store::{
     LogStore, LogStoreSettings, OsFileSystem, Recovery, Verification, read_identity,
@@ -47,11 +49,35 @@ pub(crate) struct OpenedDisk {
     pub(crate) recovery: Recovery,
 }
 
+/// A disk whose replicas another thread decodes, while the start waits for the catalog and the store.
+struct DecodingDisk {
+    cluster: ClusterId,
+    store: LogStore,
+    verification: Verification,
+    state: Arc<StoredState>,
+    decoding: JoinHandle<Result<DecodedState, MetadataError>>,
+}
+
+impl DecodingDisk {
+    fn start(disk: OpenedDisk, is_store_recovered: bool) -> Self {
+        let state = Arc::new(disk.recovery.state);
+        let input = state.clone();
+        let decode = move || DecodedState::new(Instant::ZERO, &input, is_store_recovered);
+        Self {
+            cluster: disk.cluster,
+            store: disk.store,
+            verification: disk.recovery.verification,
+            state,
+            decoding: spawn_blocking(decode),
+        }
+    }
+}
+
 pub(crate) struct StartupInputs {
     /// Its history includes the version that `disk` reflects.
     pub(crate) catalog: CatalogClient,
     /// `None` if the data directory holds no log.
-    disk: Option<OpenedDisk>,
+    disk: Option<DecodingDisk>,
     /// True on the first start after `--recover-store`.
     is_store_recovered: bool,
 }
@@ -62,7 +88,8 @@ impl StartupInputs {
         let catalog = self.catalog.get_catalog();
         let is_replacing = (catalog.get_node(settings.fleet.id))
             .is_some_and(|spec| Some(spec.generation.0) == settings.fleet.replace_generation);
-        let is_empty = |disk: &OpenedDisk| disk.store.get_incarnation().generation == Generation(0);
+        let is_empty =
+            |disk: &DecodingDisk| disk.store.get_incarnation().generation == Generation(0);
         !is_replacing && self.disk.as_ref().is_none_or(is_empty)
     }
 }
@@ -83,18 +110,23 @@ pub(crate) async fn recover_node(
         catalog.get_catalog().get_cluster_id(),
         settings.get_disk_budget_bytes(),
     );
-    let OpenedDisk {
+    let DecodingDisk {
         mut store,
-        recovery,
+        verification: disk_verification,
+        state,
+        decoding,
         ..
     } = match inputs.disk {
         Some(disk) => disk,
-        None => open_disk(settings, cluster).await?,
+        None => DecodingDisk::start(
+            open_disk(settings, cluster).await?,
+            inputs.is_store_recovered,
+        ),
     };
-    if recovery.verification.has_new_corruption() {
+    if disk_verification.has_new_corruption() {
         metrics.record_corruption();
     }
-    let mut verification = DiskVerification::from(&recovery.verification);
+    let mut verification = DiskVerification::from(&disk_verification);
     let file = RegistrationFile::new(data_directory, id);
     let registration_history = file.load_history()?;
     // An interrupted start may have taken the next generation from the catalog.
@@ -143,7 +175,7 @@ pub(crate) async fn recover_node(
         .await;
     // A later version could remove the node, and delete its replicas without a comparison.
     let first_catalog = catalog.get_catalog();
-    report_lost_commits(&context.transport, &catalog, id, &recovery.state).await?;
+    report_lost_commits(&context.transport, &catalog, id, &state).await?;
     let new_generation = registration?;
     let mut identity = NodeIdentity {
         cluster,
@@ -152,11 +184,11 @@ pub(crate) async fn recover_node(
     };
     identity.incarnation.generation = new_generation.unwrap_or(identity.incarnation.generation);
     // A registration and a load without a cache apply batches that no other node has verified.
-    let deletes_replica = recovery.state.timelines.iter().any(|stored| {
+    let is_deleted = |stored: &StoredTimeline| {
         let spec = first_catalog.get_timeline(stored.timeline);
         spec.is_none_or(|spec| !spec.membership.contains(id))
-    });
-    if needs_check && deletes_replica && !guard.has_matching_node() {
+    };
+    if needs_check && !guard.has_matching_node() && state.timelines.iter().any(is_deleted) {
         create_flag(&flag_path)?;
         is_catalog_unconfirmed = true;
         tracing::warn!("{DELETION_WAIT_REASON}");
@@ -174,12 +206,15 @@ pub(crate) async fn recover_node(
         // A flag that reappeared after a power loss would discard a cache that a recovery needs.
         File::open(get_cache_directory(settings))?.sync_all()?;
     }
-    if let Verification::Unverified(reason) = &recovery.verification
+    if let Verification::Unverified(reason) = &disk_verification
         && new_generation.is_some()
     {
         tracing::info!(%reason, "taking a new disk generation");
     }
 
+    let stored = (decoding.await?)
+        .with_context(|| format!("cannot read data_directory {}", data_directory.display()))?;
+    spawn_blocking(move || drop(state));
     let clock = Clock::start();
     let detached = DetachedFiles::open(data_directory)?;
     // Only version 0.5.0 uses this cache.
@@ -192,30 +227,19 @@ pub(crate) async fn recover_node(
             "the file system has less space than disk_budget, and limits the log instead"
         );
     }
-    // A node with a full disk must start, and the recovery below reports malformed metadata.
-    if let Ok(extents) = list_tail_extents(&recovery.state)
-        && let Err(error) = TailExtents::write_initial(&get_cache_directory(settings), extents)
-    {
+    // A node with a full disk must start.
+    let extents = stored.list_tail_extents();
+    if let Err(error) = TailExtents::write_initial(&get_cache_directory(settings), extents) {
         tracing::warn!(%error, "cannot record the extents of data_directory");
     }
     let startup = Startup {
         identity,
-        stored: recovery.state,
+        stored,
         verification,
         disk_usage,
     };
-    let recover = if inputs.is_store_recovered {
-        LogNode::recover_after_restore
-    } else {
-        LogNode::recover
-    };
-    let mut node = recover(
-        clock.now(),
-        settings.to_core_settings(),
-        startup,
-        &first_catalog,
-    )
-    .with_context(|| format!("cannot read data_directory {}", data_directory.display()))?;
+    let core_settings = settings.to_core_settings();
+    let mut node = LogNode::recover_decoded(clock.now(), core_settings, startup, &first_catalog);
     if let Some(generation) = new_generation {
         let operations = node
             .poll_write_batch()
@@ -252,6 +276,7 @@ pub(crate) async fn open_inputs(
     })?;
     let recovered = (history.get_recovered_position())
         .filter(|recovered| applied.is_none_or(|applied| applied.version < recovered.version));
+    let disk = disk.map(|disk| DecodingDisk::start(disk, recovered.is_some()));
     if let Some(position) = recovered.or(applied) {
         remote.expect_position(position);
     }

@@ -1,13 +1,17 @@
 //! Starting a node from what its disk holds.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use walbroker_catalog::Catalog;
 use walbroker_core::progress::Incarnation;
 use walbroker_core::rules::UnverifiedCause;
-use walbroker_core::storage::{DiskVerification, StoredState};
-use walbroker_core::{ClusterId, Instant, NodeId};
+use walbroker_core::storage::{DiskVerification, StoredState, TailExtent};
+use walbroker_core::{ClusterId, Instant, Lsn, NodeId, TimelineId};
 
-use super::hibernation::{IdleReplica, TableBuilder};
+use super::hibernation::{IdleReplica, StoredTable, TableBuilder};
 use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata};
+use super::stored_history::forget_store_positions;
 use crate::context::Context;
 use crate::replica::Replica;
 use crate::sweep::Sweep;
@@ -23,11 +27,70 @@ pub struct NodeIdentity {
 
 /// What the driver has found at start-up.
 #[derive(Clone, Debug)]
-pub struct Startup {
+pub struct Startup<State = StoredState> {
     pub identity: NodeIdentity,
-    pub stored: StoredState,
+    pub stored: State,
     pub verification: DiskVerification,
     pub disk_usage: DiskUsage,
+}
+
+/// The costly part of a start. It needs only the disk, so the driver overlaps it with the loading of
+/// the catalog and with the node's registration.
+pub struct DecodedState {
+    metadata: NodeMetadata,
+    table: StoredTable,
+    awake_replicas: Vec<(ReplicaMetadata, Range<Lsn>)>,
+    /// The hibernating replicas whose log does not end at their commit position.
+    truncated_timelines: Vec<TimelineId>,
+    is_store_recovered: bool,
+}
+
+impl DecodedState {
+    /// Decodes the metadata of the node and of each replica. See [`LogNode::recover_after_restore`]
+    /// for `is_store_recovered`.
+    pub fn new(
+        now: Instant,
+        stored: &StoredState,
+        is_store_recovered: bool,
+    ) -> Result<Self, MetadataError> {
+        let (mut awake_replicas, mut truncated_timelines) = (Vec::new(), Vec::new());
+        let mut builder = TableBuilder::with_capacity(stored.timelines.len());
+        for stored in &stored.timelines {
+            let mut metadata = decode_metadata::<ReplicaMetadata>(&stored.metadata)?;
+            if is_store_recovered {
+                forget_store_positions(&mut metadata, stored.start_lsn);
+            }
+            let stored_range = stored.start_lsn..stored.end_lsn;
+            if metadata.hibernation_generation.is_none() {
+                awake_replicas.push((metadata, stored_range));
+                continue;
+            }
+            if metadata.acceptor.commit_lsn != stored_range.end {
+                truncated_timelines.push(stored.timeline);
+            }
+            builder.add_replica(&IdleReplica {
+                metadata,
+                stored_range,
+                last_writer_time: now,
+            });
+        }
+        Ok(Self {
+            metadata: NodeMetadata::from_state(stored)?,
+            table: builder.build_trees(),
+            awake_replicas,
+            truncated_timelines,
+            is_store_recovered,
+        })
+    }
+
+    /// Returns the extents of each replica that has any. Such a replica does not hibernate.
+    pub fn list_tail_extents(&self) -> BTreeMap<TimelineId, Vec<TailExtent>> {
+        let replicas = self.awake_replicas.iter().map(|(metadata, _)| metadata);
+        replicas
+            .filter(|metadata| !metadata.extents.is_empty())
+            .map(|metadata| (metadata.spec.id, metadata.extents.clone()))
+            .collect()
+    }
 }
 
 impl LogNode {
@@ -49,6 +112,22 @@ impl LogNode {
         catalog: &Catalog,
         is_store_recovered: bool,
     ) -> Result<Self, MetadataError> {
+        let startup = Startup {
+            identity: startup.identity,
+            stored: DecodedState::new(now, &startup.stored, is_store_recovered)?,
+            verification: startup.verification,
+            disk_usage: startup.disk_usage,
+        };
+        Ok(Self::recover_decoded(now, settings, startup, catalog))
+    }
+
+    /// Like [`Self::recover`], after the decoding.
+    pub fn recover_decoded(
+        now: Instant,
+        settings: LogNodeSettings,
+        startup: Startup<DecodedState>,
+        catalog: &Catalog,
+    ) -> Self {
         let Startup {
             identity,
             stored,
@@ -59,7 +138,7 @@ impl LogNode {
             generation,
             boot_count,
         } = identity.incarnation;
-        let metadata = NodeMetadata::from_state(&stored)?;
+        let (metadata, is_store_recovered) = (stored.metadata, stored.is_store_recovered);
         // Tail recovery takes its writer ids from this sequence, so each process needs its own.
         // The node id must be part of the input: as a seed, it can cancel a small change of the input.
         let process_key = [identity.node.0.into(), generation.0, boot_count].map(u64::to_le_bytes);
@@ -85,28 +164,12 @@ impl LogNode {
                 .into_iter()
                 .chain([(identity.node, generation)]),
         );
-        let mut truncated_timelines = Vec::new();
-        let mut builder = TableBuilder::with_capacity(stored.timelines.len());
-        for stored in stored.timelines {
-            let metadata = decode_metadata::<ReplicaMetadata>(&stored.metadata)?;
-            let (context, stored_range) = (&mut node.context, stored.start_lsn..stored.end_lsn);
-            if metadata.hibernation_generation.is_some() {
-                if metadata.acceptor.commit_lsn != stored_range.end {
-                    truncated_timelines.push(stored.timeline);
-                }
-                let replica = IdleReplica {
-                    metadata,
-                    stored_range,
-                    last_writer_time: now,
-                };
-                builder.add_replica(&replica);
-            } else {
-                node.replicas.insert_replica(|index| {
-                    Replica::restore(context, index, metadata, Some(stored_range))
-                });
-            }
+        for (metadata, stored_range) in stored.awake_replicas {
+            node.replicas.insert_replica(|index| {
+                Replica::restore(&mut node.context, index, metadata, Some(stored_range))
+            });
         }
-        node.hibernating = builder.build_table(&mut node.context, &metadata.groups);
+        node.hibernating = (stored.table).build_table(&mut node.context, &metadata.groups);
         let unverified_cause = match verification {
             // A node's first disk has no predecessor whose promises it could lack.
             _ if generation.0 <= 1 => None,
@@ -119,7 +182,7 @@ impl LogNode {
         if let Some(cause) = unverified_cause {
             node.hibernating.mark_unverified(&mut node.context, cause);
         }
-        for timeline in truncated_timelines {
+        for timeline in stored.truncated_timelines {
             node.wake_replica(timeline);
         }
         // A recovery discards checkpoints, so any replica may have bytes to stream again.
@@ -142,6 +205,10 @@ impl LogNode {
             node.hibernating.mark_unverified(&mut node.context, cause);
         }
         node.initialize_statistics();
-        Ok(node)
+        if is_store_recovered {
+            node.context.save_metadata();
+            node.update_all_replicas(Replica::save_positions);
+        }
+        node
     }
 }

@@ -1,6 +1,5 @@
 //! What a disk says about the object store that it was used with.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -8,8 +7,7 @@ use walbroker_catalog::{Catalog, CatalogPosition, ConsumerSpec, TimelineSpec};
 use walbroker_core::storage::{StoredState, TailExtent};
 use walbroker_core::{CatalogVersion, ClusterId, Instant, Lsn, TermHistory, TimelineId};
 
-use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata, encode_metadata};
-use crate::replica::Replica;
+use super::metadata::{NodeMetadata, ReplicaMetadata, decode_metadata};
 use crate::{LogNode, LogNodeSettings, MetadataError, Startup};
 
 /// Returns the catalog version that the replicas on a disk reflect, or `None` for an empty disk.
@@ -179,20 +177,6 @@ fn find_trimmed_lsn(metadata: &ReplicaMetadata, start_lsn: Lsn) -> Lsn {
         .next_multiple_of(metadata.spec.segment_size.to_bytes()))
 }
 
-/// Returns the extents of each replica that has any.
-pub fn list_tail_extents(
-    stored: &StoredState,
-) -> Result<BTreeMap<TimelineId, Vec<TailExtent>>, MetadataError> {
-    let mut timelines = BTreeMap::new();
-    for timeline in &stored.timelines {
-        let ReplicaMetadata { extents, .. } = decode_metadata(&timeline.metadata)?;
-        if !extents.is_empty() {
-            timelines.insert(timeline.timeline, extents);
-        }
-    }
-    Ok(timelines)
-}
-
 /// Describes the replicas on a disk.
 pub fn list_stored_replicas(stored: &StoredState) -> Result<Vec<StoredReplica>, MetadataError> {
     let replicas = stored.timelines.iter().map(|timeline| {
@@ -227,23 +211,20 @@ impl LogNode {
     pub fn recover_after_restore(
         now: Instant,
         settings: LogNodeSettings,
-        mut startup: Startup,
+        startup: Startup,
         catalog: &Catalog,
     ) -> Result<Self, MetadataError> {
-        for timeline in &mut startup.stored.timelines {
-            let mut metadata: ReplicaMetadata = decode_metadata(&timeline.metadata)?;
-            let trimmed_lsn = find_trimmed_lsn(&metadata, timeline.start_lsn);
-            metadata.uploaded_lsn = metadata.uploaded_lsn.min(trimmed_lsn);
-            metadata.archived_lsn = Lsn::default();
-            if let ConsumerSpec::Shard(_) = metadata.spec.consumer {
-                (metadata.page_durable_lsn, metadata.stream_claim) = (metadata.spec.start_lsn, 0);
-            }
-            timeline.metadata = encode_metadata(&metadata);
-        }
-        let mut node = Self::restore_node(now, settings, startup, catalog, true)?;
-        node.context.save_metadata();
-        node.update_all_replicas(Replica::save_positions);
-        Ok(node)
+        Self::restore_node(now, settings, startup, catalog, true)
+    }
+}
+
+/// Resets what a replica, whose log starts at `start_lsn`, has learned of the lost store.
+pub(super) fn forget_store_positions(metadata: &mut ReplicaMetadata, start_lsn: Lsn) {
+    let trimmed_lsn = find_trimmed_lsn(metadata, start_lsn);
+    metadata.uploaded_lsn = metadata.uploaded_lsn.min(trimmed_lsn);
+    metadata.archived_lsn = Lsn::default();
+    if let ConsumerSpec::Shard(_) = metadata.spec.consumer {
+        (metadata.page_durable_lsn, metadata.stream_claim) = (metadata.spec.start_lsn, 0);
     }
 }
 
@@ -256,6 +237,7 @@ mod tests {
     use walbroker_core::{Generation, NodeId, Term};
 
     use super::*;
+    use crate::lifecycle::metadata::encode_metadata;
     use crate::{DiskUsage, DiskVerification, NodeIdentity};
 
     /// Starts a node whose disk holds `timelines`, and returns what it stores for its only replica.

@@ -1,6 +1,7 @@
 //! The content of a catalog cache: the parts of a snapshot, its header, and then the differences
 //! between published versions. A file that ends before the header thus has no version.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufReader, Write};
 use std::path::Path;
@@ -44,47 +45,47 @@ pub(super) fn read_cache(path: &Path, file: &File) -> Result<(Catalog, CacheSize
     let (name, mut reader) = (&path.display().to_string(), BufReader::new(file));
     let (mut catalog, mut size) = (Catalog::default(), CacheSize::default());
     let mut has_header = false;
-    loop {
-        let groups = thread::scope(|scope| {
-            let mut threads = Vec::new();
+    let to_error = |cause| StoreError::Io {
+        path: path.to_owned(),
+        cause,
+    };
+    // The threads decode later groups while this one applies the first.
+    thread::scope(|scope| {
+        let mut threads = VecDeque::new();
+        loop {
             while threads.len() < THREAD_COUNT
-                && let Some(records) = read_group(&mut reader).map_err(|cause| StoreError::Io {
-                    path: path.to_owned(),
-                    cause,
-                })?
+                && let Some(records) = read_group(&mut reader).map_err(to_error)?
             {
-                threads.push(scope.spawn(move || decode_group(name, &records)));
+                threads.push_back(scope.spawn(move || decode_group(name, &records)));
             }
-            (threads.into_iter())
-                .map(|thread| thread.join().expect("decoding does not panic"))
-                .collect::<Result<Vec<_>, _>>()
-        })?;
-        if groups.is_empty() {
-            let to_error = || StoreError::from_corruption(name, "truncated snapshot");
-            return has_header.then_some((catalog, size)).ok_or_else(to_error);
-        }
-        for (record, byte_count) in groups.into_iter().flatten() {
-            *(if has_header {
-                &mut size.difference_bytes
-            } else {
-                &mut size.snapshot_bytes
-            }) += byte_count;
-            match record {
-                Record::Part(_) if has_header => {
-                    return Err(StoreError::from_corruption(
-                        name,
-                        "a part follows the header",
-                    ));
-                }
-                Record::Part(part) => catalog.add_part(part)?,
-                Record::Batch(batch) if has_header => catalog.apply_batches(&[*batch])?,
-                Record::Batch(header) => {
-                    catalog.apply_header(*header)?;
-                    has_header = true;
+            let Some(thread) = threads.pop_front() else {
+                return Ok(());
+            };
+            for (record, byte_count) in thread.join().expect("decoding does not panic")? {
+                *(if has_header {
+                    &mut size.difference_bytes
+                } else {
+                    &mut size.snapshot_bytes
+                }) += byte_count;
+                match record {
+                    Record::Part(_) if has_header => {
+                        return Err(StoreError::from_corruption(
+                            name,
+                            "a part follows the header",
+                        ));
+                    }
+                    Record::Part(part) => catalog.add_part(part)?,
+                    Record::Batch(batch) if has_header => catalog.apply_batches(&[*batch])?,
+                    Record::Batch(header) => {
+                        catalog.apply_header(*header)?;
+                        has_header = true;
+                    }
                 }
             }
         }
-    }
+    })?;
+    let to_error = || StoreError::from_corruption(name, "truncated snapshot");
+    has_header.then_some((catalog, size)).ok_or_else(to_error)
 }
 
 fn read_group(reader: &mut impl io::Read) -> io::Result<Option<Vec<Vec<u8>>>> {

@@ -21,7 +21,7 @@ use walbroker_core::storage::WriteOperation;
 
 pub(crate) use self::notices::ShardWatches;
 pub(crate) use self::record::IdleReplica;
-pub(crate) use self::table::{HibernationTable, TableBuilder};
+pub(crate) use self::table::{HibernationTable, StoredTable, TableBuilder};
 use super::catalog::MAX_CHANGES_PER_TICK;
 use super::metadata::encode_metadata;
 use crate::authorization::is_visible;

@@ -240,6 +240,23 @@ impl TableBuilder {
             .push((key, slot, replica.compute_digest()));
     }
 
+    pub(crate) fn build_trees(self) -> StoredTable {
+        let entries = self.entries.into_iter();
+        let trees = entries.map(|(key, entries)| (key, DigestTree::from_entries(entries)));
+        StoredTable {
+            records: self.records,
+            trees: trees.collect(),
+        }
+    }
+}
+
+/// The part of a [`HibernationTable`] that depends only on the replicas' stored metadata.
+pub(crate) struct StoredTable {
+    records: RecordMap,
+    trees: Vec<(GroupKey, DigestTree)>,
+}
+
+impl StoredTable {
     pub(crate) fn build_table(
         self,
         context: &mut Context,
@@ -247,7 +264,7 @@ impl TableBuilder {
     ) -> HibernationTable {
         let stored_groups =
             BTreeMap::from_iter(stored_groups.iter().map(|stored| (stored.members, stored)));
-        let groups = self.entries.into_iter().map(|(key, entries)| {
+        let groups = self.trees.into_iter().map(|(key, tree)| {
             let stored = stored_groups.get(&key);
             let mut group = Group::new(
                 context,
@@ -257,7 +274,7 @@ impl TableBuilder {
             if let Some(cause) = stored.and_then(|stored| stored.unverified_cause) {
                 group.status.mark_unverified(cause);
             }
-            group.tree = DigestTree::from_entries(entries);
+            group.tree = tree;
             (key, group)
         });
         HibernationTable {
