@@ -132,6 +132,8 @@ fn iter_timelines(batch: &Batch) -> impl Iterator<Item = TimelineId> {
 
 /// The next batch, while proposals are added to it.
 struct Group {
+    /// Any timeline may have changed at this version, beyond those of `footprint`.
+    incomplete_version: CatalogVersion,
     /// [`Footprint::fleet_version`] without the group.
     history_fleet_version: CatalogVersion,
     /// Has the version of the base until the group is complete.
@@ -147,9 +149,20 @@ impl Catalog {
     /// Returns the next batch and a decision for each proposal. `history` holds every batch up to
     /// this version that follows the `base_version` of some proposal.
     pub fn plan_group(&self, proposals: &[&Proposal], history: &[Batch]) -> (Batch, Vec<Decision>) {
+        self.plan_group_after(proposals, history.iter(), CatalogVersion(0))
+    }
+
+    /// Like [`Self::plan_group`]. The batches up to `incomplete_version` may lack their timelines.
+    pub(crate) fn plan_group_after<'a>(
+        &self,
+        proposals: &[&Proposal],
+        history: impl Iterator<Item = &'a Batch>,
+        incomplete_version: CatalogVersion,
+    ) -> (Batch, Vec<Decision>) {
         let mut footprint = Footprint::default();
-        history.iter().for_each(|batch| footprint.add_batch(batch));
+        history.for_each(|batch| footprint.add_batch(batch));
         let mut group = Group {
+            incomplete_version,
             history_fleet_version: footprint.fleet_version,
             catalog: self.clone(),
             footprint,
@@ -224,7 +237,7 @@ impl Group {
                 let effect = next.compute_batch(&self.catalog);
                 if effect.is_empty() {
                     Decision::Unchanged
-                } else if is_rejected || self.footprint.overlaps_batch(&effect, base_version) {
+                } else if is_rejected || self.has_conflict(&effect, base_version) {
                     Decision::Conflict
                 } else {
                     self.footprint.add_batch(&effect);
@@ -245,6 +258,15 @@ impl Group {
             self.rejected_ids.push(proposal.id);
         }
         rejection
+    }
+
+    fn has_conflict(&self, effect: &Batch, base_version: CatalogVersion) -> bool {
+        // An id is never used again, so a timeline that is absent and can be created has no earlier change.
+        let may_have_changed =
+            |id: TimelineId| id.has_postgres_format() || self.catalog.get_timeline(id).is_some();
+        self.footprint.overlaps_batch(effect, base_version)
+            || base_version < self.incomplete_version
+                && iter_timelines(effect).any(may_have_changed)
     }
 
     fn apply_proposal(

@@ -11,7 +11,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use walbroker_catalog::Catalog;
 use walbroker_catalog::fleet::{
     Probe, ROUND_INTERVAL, ReplacementBlocker, ReplacementSettings, ReplacementStatus, Replacer,
@@ -101,6 +101,8 @@ async fn run_rounds(
 ) {
     let (clock, mut replacer) = (Clock::start(), Replacer::new(peers.identity.node, settings));
     let (mut logged_status, mut has_sessions) = (ReplacementStatus::default(), false);
+    let mut rounds = interval(ROUND_INTERVAL);
+    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let catalog = peers.catalog.get_catalog();
         let status = replacer.get_status();
@@ -110,7 +112,7 @@ async fn run_rounds(
             logged_status = status.clone();
             log_status(status);
         }
-        tokio::time::sleep(ROUND_INTERVAL).await;
+        rounds.tick().await;
 
         let catalog = peers.catalog.get_catalog();
         let probes = replacer.begin_round(clock.now(), &catalog);
@@ -138,13 +140,7 @@ async fn run_rounds(
             (loads.entry(node)).or_insert_with(|| reader.get_node_load(node).unwrap_or_default());
         }
         let changes = replacer.finish_round(clock.now(), &catalog, answers, &loads);
-        if !changes.is_empty()
-            && let Err(error) = (peers.catalog)
-                .commit_changes_from(peers.catalog.get_catalog(), |latest| {
-                    Ok(latest.select_valid_changes(&changes))
-                })
-                .await
-        {
+        if let Err(error) = peers.catalog.commit_valid_changes(&changes).await {
             tracing::warn!(%error, "cannot commit replica moves");
         }
     }

@@ -144,6 +144,12 @@ pub enum StoreError {
 }
 
 impl StoreError {
+    /// The task that would have answered has ended with its runtime.
+    #[cfg(feature = "store")]
+    pub(crate) fn from_shutdown() -> Self {
+        Self::CatalogUnavailable("the process is stopping".to_owned())
+    }
+
     /// Returns whether the same request may succeed later without an operator's action.
     pub fn is_transient(&self) -> bool {
         #[cfg(feature = "store")]

@@ -9,7 +9,9 @@ use std::time::Duration;
 use walbroker_core::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
 
 use super::log::ChainLog;
-use super::{ChainAction, ChainError, RequestNumber, StoredBatch, VERIFICATION_TIMEOUT};
+use super::{
+    ChainAction, ChainError, CommitInputs, RequestNumber, StoredBatch, VERIFICATION_TIMEOUT,
+};
 use crate::{Archival, Batch, Catalog, Change, Decision, Proposal};
 
 /// Bounds the batches that are searched for an earlier attempt of a proposal.
@@ -45,13 +47,6 @@ impl CommitOutcome {
     }
 }
 
-/// The result of [`ChainAction::ReadCommitInputs`].
-#[derive(Clone, Debug, Default)]
-pub struct CommitInputs {
-    pub batches: Vec<Batch>,
-    pub archived_timelines: Vec<TimelineId>,
-}
-
 #[derive(Debug)]
 struct Waiter {
     request: RequestNumber,
@@ -82,7 +77,7 @@ enum Stage {
         waiters: Vec<Waiter>,
         head: Arc<Catalog>,
         /// The part of the history that was in memory.
-        recent_batches: Vec<Batch>,
+        recent_batches: Vec<Arc<Batch>>,
     },
     Creating(Answers),
 }
@@ -207,9 +202,10 @@ impl Committer {
             return;
         };
         let recent_batches = (first..=version.0)
-            .filter_map(|version| Some(Batch::clone(&log.find_batch(version)?.batch)))
+            .filter_map(|version| Some(log.find_batch(version)?.batch.clone()))
             .collect();
         let versions = first..log.get_recent_versions().start.max(first);
+        let request_ids = proposals.clone().map(|proposal| proposal.id).collect();
         let timelines = match head.get_archive() {
             Some(_) => proposals.flat_map(iter_checked_timelines).collect(),
             None => Vec::new(),
@@ -226,6 +222,7 @@ impl Committer {
         log.actions.push(ChainAction::ReadCommitInputs {
             catalog,
             versions,
+            request_ids,
             timelines,
         });
     }
@@ -247,15 +244,12 @@ impl Committer {
         else {
             panic!("the committer has requested no inputs");
         };
-        let Some(CommitInputs {
-            batches: mut history,
-            archived_timelines,
-        }) = inputs
-        else {
+        let Some(inputs) = inputs else {
             self.failure_time = Some(now);
             return answer_waiters(log, waiters, &Err(ChainError::CommitFailed));
         };
-        history.extend(recent_batches);
+        let read_batches = inputs.batches.into_iter().map(Arc::new);
+        let history = Vec::from_iter(read_batches.chain(recent_batches));
         // The head may have been relayed, while the store has another history.
         let expected_ids = history
             .iter()
@@ -269,8 +263,12 @@ impl Committer {
         }
         let proposals: Vec<_> = waiters.iter().map(|waiter| &*waiter.proposal).collect();
         let (mut batch, decisions) = head
-            .with_archived_tombstones(archived_timelines)
-            .plan_group(&proposals, &history);
+            .with_archived_tombstones(inputs.archived_timelines)
+            .plan_group_after(
+                &proposals,
+                history.iter().map(Arc::as_ref),
+                inputs.incomplete_version,
+            );
         self.archival
             .take_if(|archival| archival.archive.sequence < head.get_next_archive_sequence());
         batch.archival = self
@@ -287,9 +285,9 @@ impl Committer {
         let results = decisions.into_iter().map(|decision| match decision {
             Decision::Applied(applied) => {
                 let earlier = history.iter().find(|earlier| earlier.version == applied);
-                let batch =
-                    earlier.map_or_else(|| batch.clone(), |earlier| Arc::new(earlier.clone()));
-                Ok(Some(CommitOutcome::Applied(batch)))
+                Ok(Some(CommitOutcome::Applied(
+                    earlier.unwrap_or(&batch).clone(),
+                )))
             }
             Decision::Unchanged => Ok(Some(CommitOutcome::Unchanged(version))),
             Decision::Conflict => Ok(Some(CommitOutcome::Conflict(version))),

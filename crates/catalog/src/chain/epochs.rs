@@ -54,6 +54,6 @@ impl BatchRead {
                 && last.batch.id == self.announced_id
                 && batches.windows(2).all(is_linked)
         });
-        !is_covered || self.needs_confirmed_end && end == ReadEnd::Absent
+        !is_covered || self.counts_absence && end == ReadEnd::Absent
     }
 }

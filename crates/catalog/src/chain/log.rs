@@ -41,7 +41,7 @@ pub(super) struct ChainLog {
     recent: VecDeque<(StoredBatch, Instant)>,
     recent_byte_count: usize,
     verified_version: CatalogVersion,
-    /// The head with the oldest unverified batches, which `pending` then continues. A process that is far
+    /// A snapshot, or the head with the oldest unverified batches, which `pending` then continues. A process that is far
     /// behind must read to the chain's end before a peer verifies anything, and cannot hold all batches.
     folded: Option<Arc<Catalog>>,
     /// The unverified successors of the head, each with the time at which the store returned it.
@@ -95,9 +95,8 @@ impl ChainLog {
 
     /// Returns the position of the last pending batch.
     pub(super) fn get_pending_position(&self) -> Option<CatalogPosition> {
-        self.pending
-            .back()
-            .map(|(stored, _)| stored.batch.get_position())
+        let last = (self.pending.back()).map(|(stored, _)| stored.batch.get_position());
+        last.or_else(|| Some(self.folded.as_ref()?.get_position()))
     }
 
     /// Returns the last version whose author may have acknowledged it.
@@ -113,7 +112,8 @@ impl ChainLog {
 
     /// Returns since when a batch is pending.
     pub(super) fn get_pending_time(&self) -> Option<Instant> {
-        self.pending.front().map(|(_, time)| *time)
+        let time = self.pending.front().map(|(_, time)| *time);
+        time.or(self.folded.as_ref().map(|_| self.stored_time))
     }
 
     pub(super) fn is_pending_for(&self, now: Instant, duration: Duration) -> bool {
@@ -298,11 +298,16 @@ impl ChainLog {
         Ok(())
     }
 
-    /// Skips to `snapshot`, unless the head has passed it.
-    pub(super) fn replace_head(&mut self, snapshot: Arc<Catalog>) {
+    /// Accepts a snapshot from this process's store, unless the head has passed it. A node needs its
+    /// verification, like that of a batch.
+    pub(super) fn accept_snapshot(&mut self, now: Instant, snapshot: Arc<Catalog>) {
         if snapshot.get_version() > self.head.get_version() {
             self.discard_pending_batches();
-            self.skip_to_catalog(snapshot);
+            self.stored_time = now;
+            match self.is_client() {
+                true => self.skip_to_catalog(snapshot),
+                false => self.folded = Some(snapshot),
+            }
         }
     }
 

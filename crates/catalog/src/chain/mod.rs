@@ -6,6 +6,7 @@
 //! has written them. Until then a batch is **pending**, and can be discarded without a trace. So a
 //! node whose store is a copy acts on nothing that it reads there, and misleads no other process.
 
+mod commit_inputs;
 mod committer;
 mod epochs;
 mod log;
@@ -13,6 +14,7 @@ mod reader;
 mod relay;
 mod verification;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +23,8 @@ use bytes::Bytes;
 use thiserror::Error;
 use walbroker_core::{BatchId, CatalogVersion, Instant, NodeId, TimelineId};
 
-pub use self::committer::{CommitInputs, CommitOutcome};
+pub use self::commit_inputs::CommitInputs;
+pub use self::committer::CommitOutcome;
 use self::committer::{Committer, STALL_TIMEOUT};
 pub use self::epochs::{EPOCH_VERSION_COUNT, Epoch};
 use self::log::ChainLog;
@@ -44,14 +47,14 @@ pub struct StoredBatch {
 /// Identifies a request of the driver in its answer.
 pub type RequestNumber = u64;
 
-/// What the driver must do. At most one read and one step of a commit are in flight.
+/// What the driver must do. At most one ordinary read, one urgent read and one step of a commit are in flight.
 #[derive(Clone, Debug)]
 pub enum ChainAction {
     Send(LinkId, LinkMessage),
     /// The peer has sent a batch of another history.
     CloseLink(LinkId, BatchError),
     /// Completes with [`CatalogChain::handle_read`], or with [`CatalogChain::handle_snapshot`] if it
-    /// finds its epoch closed.
+    /// finds its epoch closed or [`BatchRead::min_snapshot_version`] permits.
     Read(BatchRead),
     /// Reads the batches of `versions`, and finds those of `timelines` that the archive of `catalog`
     /// holds. It fails if the store lacks the last batch of `catalog`, whose successor would break
@@ -59,6 +62,8 @@ pub enum ChainAction {
     ReadCommitInputs {
         catalog: Arc<Catalog>,
         versions: Range<u64>,
+        /// For [`CommitInputs::add_batch`].
+        request_ids: BTreeSet<u128>,
         timelines: Vec<TimelineId>,
     },
     /// Creates the batch unless its version exists. Completes with [`CatalogChain::handle_creation`].
@@ -235,10 +240,15 @@ impl CatalogChain {
         self.reader.handle_read(now, &mut self.log, result)
     }
 
+    /// Completes a read with [`BatchRead::is_urgent`]. After a failure or in a closed epoch, `batches` is empty.
+    pub fn handle_urgent_read(&mut self, now: Instant, batches: Vec<StoredBatch>) {
+        self.reader.handle_urgent_read(now, &mut self.log, batches);
+    }
+
     /// Completes [`ChainAction::Read`] with the store's latest snapshot. The driver has compared the
-    /// head with the record of its closed epoch, so the snapshot continues it.
-    pub fn handle_snapshot(&mut self, snapshot: Arc<Catalog>) {
-        self.log.replace_head(snapshot);
+    /// head with the store, so the snapshot continues it.
+    pub fn handle_snapshot(&mut self, now: Instant, snapshot: Arc<Catalog>) {
+        self.log.accept_snapshot(now, snapshot);
         self.reader.restart_reads();
     }
 
@@ -317,6 +327,7 @@ impl CatalogChain {
         self.reader.answer_confirmations(now, &mut self.log);
         if !is_fetching {
             let has_source = self.has_polling_source();
+            self.reader.start_urgent_read(&mut self.log);
             self.reader.start_read(now, &mut self.log, has_source);
         }
         std::mem::take(&mut self.log.actions)
@@ -340,6 +351,26 @@ impl CatalogChain {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn announced_batch_is_read_during_a_poll_and_its_absence_leads_to_an_ordinary_read() {
+        let mut chain = CatalogChain::new(Instant::ZERO, Arc::default(), 0, Some(NodeId(2)));
+        let now = Instant::ZERO + Duration::from_secs(2);
+        let list_urgencies = |chain: &mut CatalogChain| {
+            let actions = chain.poll_actions(now).into_iter();
+            Vec::from_iter(actions.filter_map(|action| match action {
+                ChainAction::Read(read) => Some(read.is_urgent),
+                _ => None,
+            }))
+        };
+        assert_eq!(list_urgencies(&mut chain), [false]);
+        chain.reader.handle_announcement(CatalogVersion(1), None);
+        assert_eq!(list_urgencies(&mut chain), [true]);
+        (chain.handle_read(now, Some((Vec::new(), ReadEnd::Absent)))).unwrap();
+        assert_eq!(list_urgencies(&mut chain), []);
+        chain.handle_urgent_read(now, Vec::new());
+        assert_eq!(list_urgencies(&mut chain), [false]);
+    }
 
     #[test]
     fn client_polls_the_store_only_while_its_source_does_not_read_it() {

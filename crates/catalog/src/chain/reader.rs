@@ -22,6 +22,10 @@ const MIN_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_PARALLEL_READS: u64 = 64;
 /// A read asks for about this many timelines, if its batches are like those of the last one.
 const MAX_READ_TIMELINE_COUNT: u64 = 1 << 19;
+/// Reading this many batches takes longer than loading the largest snapshot.
+const MIN_SKIPPED_COUNT: u64 = 4096;
+/// No commit waits for a process that is further behind.
+const MAX_URGENT_COUNT: u64 = 2;
 /// Exceeds the number of commits that complete during one read.
 const READ_AHEAD_COUNT: u64 = 3;
 /// A poll leaves a larger batch to the relay, for as long as the store would take to serve it to
@@ -42,10 +46,17 @@ pub struct BatchRead {
     pub predecessor: Option<CatalogPosition>,
     /// Whether an answer rests on [`ReadEnd::Absent`], which then needs more evidence than a 404.
     pub needs_confirmed_end: bool,
+    /// Whether a confirmation counts [`ReadEnd::Absent`], which must then not be due to a deletion.
+    pub counts_absence: bool,
     /// Whether to check the epoch concurrently. See also [`Self::needs_final_epoch_check`].
     pub checks_epoch: bool,
     /// A batch that some process had before the read.
     pub announced_id: Option<BatchId>,
+    /// A commit may be waiting for this process to verify its batch. Such a read runs beside any other,
+    /// and completes with [`super::CatalogChain::handle_urgent_read`].
+    pub is_urgent: bool,
+    /// A snapshot of at least this version may complete the read instead.
+    pub min_snapshot_version: Option<CatalogVersion>,
 }
 
 /// What follows the batches that a read has returned.
@@ -87,7 +98,11 @@ pub(super) struct StoreReader {
     nonce: u64,
     read_count: u64,
     in_flight: Option<ReadPurpose>,
-    /// Where the last read has started.
+    /// The last version of the urgent read in flight.
+    urgent_version: Option<CatalogVersion>,
+    /// That of the last urgent read which has not found it. An ordinary read then finds the cause.
+    missed_version: CatalogVersion,
+    /// Where the last ordinary read has started.
     first_version: u64,
     /// The limit on the batches of the next read. It grows while they are small.
     max_batch_count: u64,
@@ -114,6 +129,8 @@ impl StoreReader {
             nonce,
             read_count: 0,
             in_flight: None,
+            urgent_version: None,
+            missed_version: CatalogVersion(0),
             first_version: 0,
             max_batch_count: READ_AHEAD_COUNT + 1,
             found_count: 0,
@@ -186,7 +203,7 @@ impl StoreReader {
         if self.in_flight.is_some() {
             return None;
         }
-        if self.announced_version > log.get_last_version() {
+        if self.announced_version > log.get_last_version() && !self.is_announcement_urgent(log) {
             return Some(Instant::ZERO);
         }
         if let Some((version, time)) = self.deferral
@@ -208,6 +225,41 @@ impl StoreReader {
                 .max(POLL_INTERVAL)
         };
         Some(self.end_time + delay)
+    }
+
+    fn is_announcement_urgent(&self, log: &ChainLog) -> bool {
+        let last_version = log.get_last_version();
+        !self.has_failed
+            && self.announced_version > last_version.max(self.missed_version)
+            && self.announced_version.0 - last_version.0 <= MAX_URGENT_COUNT
+    }
+
+    /// A poll or a confirmation takes up to four round trips, for which no commit must wait.
+    pub(super) fn start_urgent_read(&mut self, log: &mut ChainLog) {
+        if self.urgent_version.is_none() && self.is_announcement_urgent(log) {
+            self.urgent_version = Some(self.announced_version);
+            log.actions.push(ChainAction::Read(BatchRead {
+                versions: log.get_last_version().0 + 1..self.announced_version.0 + 1,
+                predecessor: log.get_pending_position(),
+                checks_epoch: true,
+                announced_id: self.announced_id,
+                is_urgent: true,
+                ..BatchRead::default()
+            }));
+        }
+    }
+
+    pub(super) fn handle_urgent_read(
+        &mut self,
+        now: Instant,
+        log: &mut ChainLog,
+        batches: Vec<StoredBatch>,
+    ) {
+        let version = (self.urgent_version.take()).expect("an urgent read is in flight");
+        _ = (batches.into_iter()).try_for_each(|batch| log.accept_stored_batch(now, batch));
+        if log.get_last_version() < version {
+            self.missed_version = version;
+        }
     }
 
     pub(super) fn start_read(&mut self, now: Instant, log: &mut ChainLog, has_source: bool) {
@@ -243,6 +295,10 @@ impl StoreReader {
             checks_epoch: purpose == ReadPurpose::Announcement
                 || self.read_count % EPOCH_CHECK_INTERVAL == 1,
             announced_id: self.announced_id,
+            counts_absence: self.needs_chain_end(),
+            is_urgent: false,
+            min_snapshot_version: (count > MAX_PARALLEL_READS)
+                .then_some(CatalogVersion(first + MIN_SKIPPED_COUNT)),
             needs_confirmed_end: self
                 .confirmations
                 .iter()
@@ -335,7 +391,7 @@ impl StoreReader {
         Ok(())
     }
 
-    /// Ends a read that has found its epoch closed. Earlier 404s may have been those of deleted batches.
+    /// Ends a read that has returned a snapshot. That may disprove an earlier 404.
     pub(super) fn restart_reads(&mut self) {
         (self.in_flight, self.has_failed, self.found_count) = (None, false, 1);
         for confirmation in &mut self.confirmations {

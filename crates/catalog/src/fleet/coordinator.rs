@@ -8,12 +8,12 @@ use walbroker_core::progress::{NodeLoad, Progress};
 use walbroker_core::{Instant, Lsn, MembershipVersion, NodeId, TimelineId};
 
 use super::joining_nodes::{CopySize, JoiningNodes};
-use super::move_window::MoveWindow;
+use super::move_window::{MIN_MOVE_COUNT, MoveWindow};
 use super::replacement::is_excluded;
 use super::{FleetGoal, FleetProgress, FleetStatus, MoveLimits, UploadBarrier, iter_log_nodes};
 use crate::{Catalog, CatalogError, Change, NodeState, PlannedMove};
 
-/// The pause between rounds. Each round commits at most one catalog version.
+/// The least time between the starts of two rounds. Each round commits at most one catalog version.
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// While a joining node is down, its timelines tolerate no failure of a staying member.
 const JOINING_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -184,6 +184,11 @@ impl Coordinator {
                 .planned_moves
                 .drain(..free_count.min(self.planned_moves.len()))
                 .collect();
+            // In id order, every step of a large round finds the catalog's path in the cache.
+            if self.probed_moves.len() > MIN_MOVE_COUNT {
+                self.probed_moves
+                    .sort_unstable_by_key(|planned| planned.timeline);
+            }
         }
         let liveness = iter_log_nodes(catalog).map(|node| (node.id, LIVENESS_TIMELINE));
         let moving = self.active_moves.iter().flat_map(|(&timeline, active)| {

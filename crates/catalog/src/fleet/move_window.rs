@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-const MIN_MOVE_COUNT: usize = 256;
+pub(super) const MIN_MOVE_COUNT: usize = 256;
 /// The window grows while moves take fewer rounds than this, and shrinks while they take more.
 const ROUND_COUNT: usize = 8;
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use walbroker_core::progress::NodeLoad;
 use walbroker_core::timeouts::EXCLUSION_TIMEOUT;
@@ -157,11 +158,20 @@ fn is_too_much_missing(catalog: &Catalog, loads: &BTreeMap<NodeId, NodeLoad>) ->
     Some(missing_count) > rack_sizes.into_values().max()
 }
 
+/// A move in the catalog.
+#[derive(Clone, Copy, Debug)]
+struct KnownMove {
+    timeline: TimelineId,
+    membership: Membership,
+    /// When this node first saw `membership`.
+    time: Instant,
+}
+
 #[derive(Debug)]
 struct Turn {
     coordinator: Coordinator,
     /// The moves that this node has proposed, and has not seen in the catalog yet.
-    proposals: BTreeMap<TimelineId, Replacement>,
+    proposals: FxHashMap<TimelineId, Replacement>,
     finished_move_count: usize,
     advance_time: Instant,
     next_diagnosis_time: Instant,
@@ -176,12 +186,11 @@ pub struct Replacer {
     /// The epoch of each current exclusion, and when this process first saw it. No wall clock is trusted.
     exclusions: BTreeMap<NodeId, (u32, Instant)>,
     catalog_version: CatalogVersion,
-    moves: BTreeMap<TimelineId, Replacement>,
+    /// In id order.
+    moves: Vec<KnownMove>,
     /// When an operator's command or another node last began a move.
     foreign_move_time: Option<Instant>,
     turn: Option<Turn>,
-    /// The membership of each of `moves`, and when this node first saw it.
-    joint_memberships: BTreeMap<TimelineId, (Membership, Instant)>,
     /// Ends moves outside a turn while a joining or staying node is excluded, because their own
     /// coordinator may be dead too. It begins none.
     backup_coordinator: Option<Coordinator>,
@@ -196,10 +205,9 @@ impl Replacer {
             settings,
             exclusions: BTreeMap::new(),
             catalog_version: CatalogVersion::default(),
-            moves: BTreeMap::new(),
+            moves: Vec::new(),
             foreign_move_time: None,
             turn: None,
-            joint_memberships: BTreeMap::new(),
             backup_coordinator: None,
             status: ReplacementStatus::default(),
         }
@@ -236,7 +244,7 @@ impl Replacer {
         };
         let turn = self.turn.get_or_insert_with(|| Turn {
             coordinator: Coordinator::new(now, FleetGoal::Replace(Vec::new()), limits),
-            proposals: BTreeMap::new(),
+            proposals: FxHashMap::default(),
             finished_move_count: 0,
             advance_time: now,
             next_diagnosis_time: now,
@@ -304,9 +312,13 @@ impl Replacer {
         let is_absent =
             |node| (self.exclusions.get(&node)).is_some_and(|entry| now - entry.1 >= delay);
         // A more recent move began after the node's failure, so its coordinator has survived that.
-        let is_due = self.joint_memberships.values().any(|(membership, time)| {
-            now - *time >= EXCLUSION_TIMEOUT
-                && membership.get_target_members().into_iter().any(is_absent)
+        let is_due = self.moves.iter().any(|known| {
+            now - known.time >= EXCLUSION_TIMEOUT
+                && known
+                    .membership
+                    .get_target_members()
+                    .into_iter()
+                    .any(is_absent)
         });
         if !is_due {
             self.backup_coordinator = None;
@@ -336,22 +348,25 @@ impl Replacer {
         {
             return;
         }
-        let moves = catalog
-            .iter_moving_timelines()
-            .filter_map(|spec| Some((spec.id, spec.membership.replacement?)));
-        let known_moves = std::mem::replace(&mut self.moves, moves.collect());
-        let memberships = self.moves.keys().filter_map(|&timeline| {
-            let membership = catalog.get_timeline(timeline)?.membership;
-            let known =
-                (self.joint_memberships.get(&timeline)).filter(|entry| entry.0 == membership);
-            Some((timeline, known.copied().unwrap_or((membership, now))))
-        });
-        self.joint_memberships = memberships.collect();
-        for (timeline, replacement) in &self.moves {
-            let proposal = (self.turn.as_mut()).and_then(|turn| turn.proposals.remove(timeline));
-            if ![proposal.as_ref(), known_moves.get(timeline)].contains(&Some(replacement)) {
+        let mut known_moves = std::mem::take(&mut self.moves).into_iter().peekable();
+        for spec in catalog.iter_moving_timelines() {
+            let (timeline, membership) = (spec.id, spec.membership);
+            while known_moves
+                .next_if(|known| known.timeline < timeline)
+                .is_some()
+            {}
+            let known = known_moves.next_if(|known| known.timeline == timeline);
+            let proposal = (self.turn.as_mut()).and_then(|turn| turn.proposals.remove(&timeline));
+            let known_replacement = known.and_then(|known| known.membership.replacement);
+            if ![proposal, known_replacement].contains(&membership.replacement) {
                 (self.foreign_move_time, self.turn) = (Some(now), None);
             }
+            let known = known.filter(|known| known.membership == membership);
+            self.moves.push(known.unwrap_or(KnownMove {
+                timeline,
+                membership,
+                time: now,
+            }));
         }
     }
 

@@ -199,6 +199,16 @@ impl NodeCaller {
         Err(Status::new(failure_code, causes.join("; ")))
     }
 
+    /// Completes once `target` has left other calls unanswered at two checks in a row.
+    async fn wait_for_silence(&self, target: &Target) {
+        let mut silent_count = 0;
+        while silent_count < 2 {
+            sleep(HEDGE_DELAY).await;
+            let is_silent = self.hedging.lock().is_silent(self.clock.now(), target);
+            silent_count = if is_silent { silent_count + 1 } else { 0 };
+        }
+    }
+
     /// Sends `proposal` to one of `targets` after another, until one returns an outcome. With
     /// `store`, they commit it themselves.
     pub async fn send_proposal(
@@ -232,11 +242,14 @@ impl NodeCaller {
                 let (index, response) = self
                     .call_first_node(&targets, extension, start_call)
                     .await?;
-                let mut responses = response.into_inner();
-                let result = timeout(hedge_delay + extension, responses.message()).await;
-                Ok::<_, Status>((index, result, responses))
+                let (mut responses, start_time) = (response.into_inner(), Instant::now());
+                let result = tokio::select! {
+                    result = timeout(hedge_delay + extension, responses.message()) => result.ok(),
+                    () = self.wait_for_silence(&targets[index]), if index + 1 < targets.len() => None,
+                };
+                Ok::<_, Status>((index, result, responses, start_time.elapsed()))
             };
-            let (index, result, responses) = tokio::select! {
+            let (index, result, responses, wait_duration) = tokio::select! {
                 // A node that is only slow answers before its successor, which starts over.
                 Some(response) = late_responses.next() => return decode_outcome(response).await,
                 result = attempt => match result {
@@ -244,16 +257,16 @@ impl NodeCaller {
                     Err(status) => break status,
                 },
             };
-            let has_timed_out = result.is_err();
+            let has_timed_out = result.is_none();
             let status = match result {
-                Ok(Ok(Some(response))) => return decode_outcome(response).await,
-                Ok(Err(status)) => status,
-                Ok(Ok(None)) | Err(_) => Status::unavailable("the commit has no result"),
+                Some(Ok(Some(response))) => return decode_outcome(response).await,
+                Some(Err(status)) => status,
+                Some(Ok(None)) | None => Status::unavailable("the commit has no result"),
             };
             let status = targets[index].describe_failure(&status);
             targets.drain(..=index);
             if has_timed_out {
-                remaining_timeout += result_timeout - hedge_delay;
+                remaining_timeout += (result_timeout + extension).saturating_sub(wait_duration);
                 late_responses.push(responses.take(1).filter_map(|result| ready(result.ok())));
             } else {
                 // The other log nodes may have lost the store too, and not know it yet.
@@ -308,6 +321,7 @@ pub async fn decode_node_batch(encoded: Bytes) -> Result<Batch, Status> {
 #[cfg(test)]
 mod tests {
     use futures::stream::{BoxStream, once};
+    use tokio::sync::Semaphore;
     use tonic::{Request, Response, Streaming};
     use walbroker_core::{Generation, NodeId};
     use walbroker_proto::Routes;
@@ -320,6 +334,8 @@ mod tests {
     struct MockCommitter {
         version: u64,
         delay: Duration,
+        /// How many more proposals it accepts. It leaves later calls without response headers.
+        capacity: Arc<Semaphore>,
     }
 
     #[tonic::async_trait]
@@ -338,7 +354,8 @@ mod tests {
             &self,
             _: Request<ProposeChangeRequest>,
         ) -> Result<Response<Self::ProposeChangeStream>, Status> {
-            let Self { version, delay } = *self;
+            let Self { version, delay, .. } = *self;
+            self.capacity.acquire().await.unwrap().forget();
             let response = async move {
                 sleep(delay).await;
                 Ok(ChangeCatalogResponse {
@@ -350,41 +367,69 @@ mod tests {
         }
     }
 
-    /// Returns the index of the committer whose result `send_proposal` returns for `changes`.
-    async fn propose_changes(changes: Vec<Change>, delays: [Duration; 2]) -> u64 {
-        let mut targets = Vec::new();
-        for (version, delay) in (0..).zip(delays) {
-            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            targets.push(Target {
-                address: listener.local_addr().unwrap().to_string(),
-                identity: None,
-            });
-            let service = CatalogRelayServer::new(MockCommitter { version, delay });
-            let (routes, shutdown) = (
-                Routes::default().add_service(service),
-                std::future::pending(),
-            );
-            tokio::spawn(async {
-                Transport::default()
-                    .serve_routes(listener, routes, shutdown)
-                    .await
-            });
+    async fn start_committer(version: u64, delay: Duration, capacity: &Arc<Semaphore>) -> Target {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let routes = Routes::default().add_service(CatalogRelayServer::new(MockCommitter {
+            version,
+            delay,
+            capacity: capacity.clone(),
+        }));
+        let shutdown = std::future::pending();
+        tokio::spawn(async {
+            Transport::default()
+                .serve_routes(listener, routes, shutdown)
+                .await
+        });
+        Target {
+            address,
+            identity: None,
         }
-        let caller = NodeCaller::new(Transport::default());
+    }
+
+    /// Returns the `version` of the committer whose result `send_proposal` returns for `changes`.
+    async fn propose_changes(caller: &NodeCaller, targets: &[Target], changes: Vec<Change>) -> u64 {
         let proposal = Proposal {
             changes,
             ..Proposal::default()
         };
         let result_timeout = Duration::from_secs(3600);
-        let outcome =
-            caller.send_proposal(&targets, (1.into(), "store"), &proposal, result_timeout);
+        let outcome = caller.send_proposal(targets, (1.into(), "store"), &proposal, result_timeout);
         outcome.await.unwrap().get_version().0
     }
 
     #[tokio::test]
     async fn exclusion_goes_to_the_next_committer_before_the_result_timeout() {
         let exclusions = Change::build_exclusions(vec![(NodeId(1), Generation(1))], 0);
-        let delays = [Duration::from_secs(60), 2 * URGENT_HEDGE_DELAY];
-        assert_eq!(propose_changes(exclusions, delays).await, 1);
+        let capacity = Arc::new(Semaphore::new(2));
+        let targets = [
+            start_committer(0, Duration::from_secs(60), &capacity).await,
+            start_committer(1, 2 * URGENT_HEDGE_DELAY, &capacity).await,
+        ];
+        let caller = NodeCaller::new(Transport::default());
+        assert_eq!(propose_changes(&caller, &targets, exclusions).await, 1);
+    }
+
+    #[tokio::test]
+    async fn accepted_proposal_goes_to_the_next_committer_once_the_first_ignores_another_call() {
+        let capacities = [1, 8].map(|count| Arc::new(Semaphore::new(count)));
+        let targets = [
+            start_committer(0, Duration::from_secs(60), &capacities[0]).await,
+            start_committer(1, Duration::ZERO, &capacities[1]).await,
+        ];
+        let caller = NodeCaller::new(Transport::default());
+        let later_proposals = async {
+            while capacities[0].available_permits() > 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            loop {
+                propose_changes(&caller, &targets, Vec::new()).await;
+                capacities[1].add_permits(1);
+            }
+        };
+        tokio::select! {
+            version = propose_changes(&caller, &targets, Vec::new()) => assert_eq!(version, 1),
+            () = later_proposals => {}
+        }
     }
 }

@@ -34,7 +34,11 @@ use crate::ClientError;
 
 /// Three missed heartbeats.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Replaces it while a node prepares every timeline.
+/// A node answers a request at once. After this long, the client asks the others for a later version.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+/// What each timeline of the client adds to that, because the next node must send them all again.
+const ANSWER_TIMEOUT_PER_TIMELINE: Duration = Duration::from_micros(4);
+/// Replaces [`SILENCE_TIMEOUT`] while a node prepares every timeline.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 /// The node that has accepted a proposal may itself have to replace a committer.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -192,6 +196,17 @@ impl Shared {
                 if self.catalog.borrow().get_version() < version {
                     return (node, version);
                 }
+            }
+        }
+    }
+
+    /// Returns a node with a later version, once the current one is late in answering a request.
+    async fn wait_for_substitute(self: Arc<Self>) -> (Target, CatalogVersion) {
+        let timeline_count = self.catalog.borrow().count_held_timelines();
+        loop {
+            sleep(ANSWER_TIMEOUT + ANSWER_TIMEOUT_PER_TIMELINE * timeline_count as u32).await;
+            if let Some(substitute) = self.find_later_version(LISTING_COMPARISON_COUNT).await {
+                return substitute;
             }
         }
     }
@@ -392,7 +407,7 @@ impl Watcher {
         let mut update_time = Instant::now();
         // A node answers each request with an update. The queries that arrive until then share one.
         let (mut may_send, mut is_first) = (false, true);
-        let mut comparison = None;
+        let (mut comparison, mut substitution) = (None, None);
         let (mut queries, mut batch) = (Vec::new(), Vec::new());
         loop {
             let is_listing = (self.has_all_timelines || !self.consumers.is_empty())
@@ -423,7 +438,7 @@ impl Watcher {
                             (may_send, is_first) = (true, false);
                         }
                     }
-                    update_time = Instant::now();
+                    (update_time, substitution) = (Instant::now(), None);
                 }
                 _ = self.queries.recv_many(&mut queries, usize::MAX), if may_send => {
                     let sent_count = self.pending.len();
@@ -431,7 +446,11 @@ impl Watcher {
                     if self.pending.len() > sent_count {
                         _ = requests.send(self.create_request(CatalogQuery::default(), sent_count));
                         may_send = false;
+                        substitution = Some(Box::pin(self.shared.clone().wait_for_substitute()));
                     }
+                }
+                Some((node, version)) = OptionFuture::from(substitution.as_mut()), if !is_listing => {
+                    return Err(self.select_next_node(node, version));
                 }
                 Some((node, version)) = OptionFuture::from(comparison.as_mut()) => {
                     return Err(self.select_next_node(node, version));

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{Instant, NodeId};
 
-/// The share of requests that outlast the hedge delay.
+/// The default share of requests that outlast the hedge delay.
 const HEDGED_FRACTION: f64 = 0.1;
 
 /// The most by which one request changes the hedge delay, so that an outlier has little effect.
@@ -47,6 +47,7 @@ pub struct HedgePolicy<Server = NodeId> {
     settings: HedgeSettings,
     servers: FxHashMap<Server, ServerState>,
     delay: Duration,
+    hedged_fraction: f64,
 }
 
 impl Default for HedgePolicy {
@@ -62,7 +63,15 @@ impl<Server: Clone + Eq + Hash> HedgePolicy<Server> {
             settings,
             servers: FxHashMap::default(),
             delay: settings.min_delay,
+            hedged_fraction: HEDGED_FRACTION,
         }
+    }
+
+    /// Adapts the delay so that `fraction` of the requests outlast it, instead of a tenth.
+    #[must_use]
+    pub fn with_hedged_fraction(mut self, fraction: f64) -> Self {
+        self.hedged_fraction = fraction;
+        self
     }
 
     /// Starts at `max_delay` instead of `min_delay`, for requests that are expensive to repeat.
@@ -87,7 +96,7 @@ impl<Server: Clone + Eq + Hash> HedgePolicy<Server> {
 
     /// Records the duration of a request. The steps up and down cancel out at the percentile.
     pub fn record_latency(&mut self, latency: Duration) {
-        let step = ADAPTATION_RATE * (f64::from(latency > self.delay) - HEDGED_FRACTION);
+        let step = ADAPTATION_RATE * (f64::from(latency > self.delay) - self.hedged_fraction);
         let delay = self.delay.mul_f64(1.0 + step);
         self.delay = delay.clamp(self.settings.min_delay, self.settings.max_delay);
     }

@@ -1,6 +1,7 @@
 //! Reads and extends the chain. Batch N is created only by a process that has read batch N - 1,
 //! so the first missing key of an open epoch is the end of the chain.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use walbroker_catalog::{Batch, BatchError, Catalog, CatalogPosition, CatalogScop
 use walbroker_core::{CatalogVersion, ClusterId, FormatLevel, Generation, Lsn, NodeId, TimelineId};
 
 use super::format::{HEADER_BYTES, decode_batch, decode_position, encode_batch};
+use super::hedging::RequestHedger;
 use crate::absence::ABSENCE_DELAYS;
 use crate::blocking::{ENCODED_TIMELINE_BYTES, run_blocking, run_work};
 use crate::keys::format_batch_key;
@@ -21,6 +23,8 @@ use crate::retry::retry_corrupt_read;
 use crate::{RemoteStore, StoreError};
 
 pub(super) const MAX_PARALLEL_READS: u64 = 64;
+/// A larger batch is slow for its size. It is neither hedged nor read beside many others.
+const MAX_SMALL_BATCH_BYTES: u64 = 256 << 10;
 /// One page of a listing, which covers the batches of several snapshots.
 const MAX_LISTED_COUNT: usize = 1000;
 /// The pauses between attempts to learn the outcome of a create whose request failed.
@@ -177,10 +181,12 @@ impl RemoteStore {
     pub(super) async fn check_predecessor(
         &self,
         position: CatalogPosition,
+        hedger: &RequestHedger,
     ) -> Result<(), StoreError> {
+        let check = |store: Self| async move { store.check_catalog_position(position).await };
         tokio::try_join!(
-            self.check_catalog_position(position),
-            self.confirm_identity()
+            self.send_hedged(Some(hedger), check),
+            self.confirm_identity_hedged(Some(hedger))
         )
         .map(drop)
     }
@@ -189,19 +195,33 @@ impl RemoteStore {
         &self,
         catalog: &Catalog,
         versions: Range<u64>,
+        request_ids: &BTreeSet<u128>,
         timelines: Vec<TimelineId>,
     ) -> Result<CommitInputs, StoreError> {
-        let batches = stream::iter(versions)
-            .map(|version| self.read_existing_batch(CatalogVersion(version)))
-            .buffered(MAX_PARALLEL_READS as usize)
-            .map_ok(|stored| Arc::unwrap_or_clone(stored.batch))
-            .try_collect();
-        let (batches, archived_timelines) =
-            tokio::try_join!(batches, self.find_archived_timelines(catalog, timelines))?;
-        Ok(CommitInputs {
-            batches,
-            archived_timelines,
-        })
+        let read_history = async {
+            let mut inputs = CommitInputs::default();
+            let read_small_batch = |version| async move {
+                let version = CatalogVersion(version);
+                let read = self.read_limited_batch(version, Some(MAX_SMALL_BATCH_BYTES), None);
+                Ok::<_, StoreError>((version, read.await?.ok()))
+            };
+            let reads = stream::iter(versions).map(read_small_batch);
+            let mut results = reads.buffered(MAX_PARALLEL_READS as usize);
+            while let Some((version, stored)) = results.try_next().await? {
+                let stored = match stored {
+                    Some(stored) => stored,
+                    None => self.read_existing_batch(version).await?,
+                };
+                inputs.add_batch(Arc::unwrap_or_clone(stored.batch), request_ids);
+            }
+            Ok(inputs)
+        };
+        let (mut inputs, archived_timelines) = tokio::try_join!(
+            read_history,
+            self.find_archived_timelines(catalog, timelines)
+        )?;
+        inputs.archived_timelines = archived_timelines;
+        Ok(inputs)
     }
 
     pub(super) async fn read_existing_batch(
@@ -221,14 +241,17 @@ impl RemoteStore {
     pub(super) async fn read_batches(
         &self,
         read: BatchRead,
+        hedger: Option<&RequestHedger>,
     ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
-        // A copy that another fleet has adopted continues the chain with that fleet's changes.
         let version = read.get_base_version();
-        let check = read.checks_epoch.then(|| self.require_open_epoch(version));
-        let (result, check) = tokio::join!(
-            self.run_confirmed(self.read_chain(read.clone())),
+        let check = (read.checks_epoch).then(|| self.require_open_epoch(version, hedger));
+        let (result, confirmation, check) = tokio::join!(
+            self.read_chain(read.clone(), hedger),
+            // A copy that another fleet has adopted continues the chain with that fleet's changes.
+            self.confirm_identity_hedged(hedger),
             OptionFuture::from(check)
         );
+        let result = confirmation.and(result);
         if result.as_ref().is_err_and(StoreError::is_wrong_store) {
             return result;
         }
@@ -240,7 +263,11 @@ impl RemoteStore {
         Ok((batches, end))
     }
 
-    async fn read_chain(&self, read: BatchRead) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
+    async fn read_chain(
+        &self,
+        read: BatchRead,
+        hedger: Option<&RequestHedger>,
+    ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
         let base_version = read.get_base_version();
         let check = (read.predecessor).map(|position| self.check_catalog_position(position));
         // The listing precedes the GETs, so that a new commit cannot make it contradict their 404.
@@ -251,7 +278,7 @@ impl RemoteStore {
             result => result?,
         };
         let (mut batches, end) = self
-            .read_batch_range(read.versions.clone(), read.max_bytes)
+            .read_batch_range(read.versions.clone(), read.max_bytes, hedger)
             .await?;
         if let Some(listing) = listing
             && end == ReadEnd::Absent
@@ -269,29 +296,52 @@ impl RemoteStore {
         Ok((batches, end))
     }
 
+    /// Returns the batch of `version`, or why a read ends before it.
+    async fn read_limited_batch(
+        &self,
+        version: CatalogVersion,
+        max_bytes: Option<u64>,
+        hedger: Option<&RequestHedger>,
+    ) -> Result<Result<StoredBatch, ReadEnd>, StoreError> {
+        let key = &format_batch_key(version);
+        let send_request = |store: Self| {
+            let (key, range) = (key.clone(), max_bytes.map(|max_bytes| 0..max_bytes));
+            async move { store.read_part(&key, range).await }
+        };
+        retry_corrupt_read(|| async {
+            let part = match self.send_hedged(hedger, send_request).await {
+                Err(StoreError::NotFound { .. }) => return Ok(Err(ReadEnd::Absent)),
+                result => result?,
+            };
+            if part.object_bytes > part.data.len() as u64 {
+                return Ok(Err(ReadEnd::Oversized(part.object_bytes)));
+            }
+            self.sync_directory_entries(key).await?;
+            decode_stored_batch(key.clone(), part.data).await.map(Ok)
+        })
+        .await
+    }
+
     async fn read_batch_range(
         &self,
         versions: Range<u64>,
         max_bytes: Option<u64>,
+        hedger: Option<&RequestHedger>,
     ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
         self.confirm_cluster().await?;
-        let range = max_bytes.map(|max_bytes| 0..max_bytes);
-        let read_batch = &|version| {
-            let (key, range) = (format_batch_key(CatalogVersion(version)), range.clone());
-            async move {
-                let part = match self.read_part(&key, range).await {
-                    Err(StoreError::NotFound { .. }) => return Ok(Err(ReadEnd::Absent)),
-                    result => result?,
-                };
-                if part.object_bytes > part.data.len() as u64 {
-                    return Ok(Err(ReadEnd::Oversized(part.object_bytes)));
+        let read_batch = |version| async move {
+            let version = CatalogVersion(version);
+            if hedger.is_some() && max_bytes.is_none() {
+                let read = self.read_limited_batch(version, Some(MAX_SMALL_BATCH_BYTES), hedger);
+                match read.await? {
+                    Err(ReadEnd::Oversized(_)) => {}
+                    result => return Ok(result),
                 }
-                self.sync_directory_entries(&key).await?;
-                decode_stored_batch(key, part.data).await.map(Ok)
             }
+            self.read_limited_batch(version, max_bytes, None).await
         };
         let mut results = stream::iter(versions)
-            .map(|version| retry_corrupt_read(move || read_batch(version)))
+            .map(read_batch)
             .buffered(MAX_PARALLEL_READS as usize);
         let (mut batches, mut end) = (Vec::new(), ReadEnd::Complete);
         // A cancelled GET would close its connection.
@@ -366,7 +416,9 @@ impl RemoteStore {
         let mut count = MAX_PARALLEL_READS.min(listed_keys.as_ref().map_or(0, Vec::len) as u64 + 1);
         loop {
             let first = version.0 + 1 + batches.len() as u64;
-            let (found, end) = self.read_batch_range(first..first + count, None).await?;
+            let (found, end) = self
+                .read_batch_range(first..first + count, None, None)
+                .await?;
             batches.extend(
                 found
                     .into_iter()

@@ -243,13 +243,33 @@ impl CatalogClient {
     /// If that is outdated, a plan conflicts, but one without effect is not repeated.
     pub async fn commit_changes_from(
         &self,
+        catalog: Arc<Catalog>,
+        mut plan_changes: impl FnMut(&Catalog) -> Result<Vec<Change>, CatalogError>,
+    ) -> Result<Arc<Catalog>, StoreError> {
+        self.commit_plans(catalog, |catalog| {
+            let changes = plan_changes(catalog)?;
+            let has_effect = !catalog.plan_batch(changes.clone())?.is_empty();
+            Ok(if has_effect { changes } else { Vec::new() })
+        })
+        .await
+    }
+
+    /// Like [`Self::commit_changes_from`] with [`Catalog::select_valid_changes`], for a client that
+    /// has every timeline and for `changes` that each have an effect. It validates them only once.
+    pub async fn commit_valid_changes(&self, changes: &[Change]) -> Result<(), StoreError> {
+        let select_changes = |catalog: &Catalog| Ok(catalog.select_valid_changes(changes));
+        (self.commit_plans(self.get_catalog(), select_changes).await).map(drop)
+    }
+
+    async fn commit_plans(
+        &self,
         mut catalog: Arc<Catalog>,
         mut plan_changes: impl FnMut(&Catalog) -> Result<Vec<Change>, CatalogError>,
     ) -> Result<Arc<Catalog>, StoreError> {
         let deadline = Instant::now() + CONFLICT_TIMEOUT;
         for attempt_count in 1.. {
             let (changes, version) = (plan_changes(&catalog)?, catalog.get_version());
-            if catalog.plan_batch(changes.clone())?.is_empty() {
+            if changes.is_empty() {
                 break;
             }
             let proposal = Proposal {

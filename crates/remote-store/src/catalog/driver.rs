@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use itertools::Either::{self, Left, Right};
+use futures::future::OptionFuture;
+use itertools::Either::{self, Right};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep_until;
@@ -17,8 +18,8 @@ use walbroker_core::Instant;
 
 use super::follower::CatalogFollower;
 use super::hedging::RequestHedger;
-use crate::StoreError;
 use crate::blocking::{ENCODED_TIMELINE_BYTES, run_work};
+use crate::{RemoteStore, StoreError};
 
 /// Bounds the delay between an input and the actions that it causes.
 const MAX_INPUTS_PER_STEP: usize = 4096;
@@ -49,7 +50,8 @@ impl Input {
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T, StoreError>>;
 
-type PredecessorCheck = JoinHandle<Result<(), StoreError>>;
+/// When the store has answered.
+type CheckResult = Result<tokio::time::Instant, StoreError>;
 
 pub(super) struct ChainDriver {
     pub(super) chain: CatalogChain,
@@ -60,7 +62,7 @@ pub(super) struct ChainDriver {
     start_time: tokio::time::Instant,
     store_requests: JoinSet<Input>,
     /// The check for the next commit, which runs while other nodes verify the last one.
-    early_check: Option<(CatalogPosition, Instant, PredecessorCheck)>,
+    early_check: Option<(CatalogPosition, JoinHandle<CheckResult>)>,
     read_hedger: RequestHedger,
     write_hedger: RequestHedger,
     read_error: Option<StoreError>,
@@ -148,17 +150,19 @@ impl ChainDriver {
                 tracing::warn!(%error, "refusing a catalog batch from another node");
                 self.close_link(link);
             }
+            ChainAction::Read(read) if read.is_urgent => {
+                let hedger = self.read_hedger.clone();
+                self.start_request(
+                    async move { Ok(store.read_batches(read, Some(&hedger)).await?.0) },
+                    |batches| batches.iter().map(estimate_work).sum(),
+                    |driver, result| {
+                        (driver.chain).handle_urgent_read(driver.now(), result.unwrap_or_default())
+                    },
+                );
+            }
             ChainAction::Read(read) => {
                 let head = self.chain.get_head().clone();
-                let request = async move {
-                    match store.read_batches(read).await {
-                        Err(StoreError::ClosedEpoch(_)) => store
-                            .load_successor(&head)
-                            .await
-                            .map(|catalog| Right(Arc::new(catalog))),
-                        result => result.map(Left),
-                    }
-                };
+                let request = async move { store.read_successors(&head, read).await };
                 self.start_request(
                     request,
                     |result| result.as_ref().either(|(batches, _)| batches.iter().map(estimate_work).sum(), |_| usize::MAX),
@@ -166,7 +170,7 @@ impl ChainDriver {
                         let result = match result {
                             Ok(Right(snapshot)) => {
                                 tracing::warn!(version = %snapshot.get_version(), "continuing from a catalog snapshot");
-                                return driver.chain.handle_snapshot(snapshot);
+                                return driver.chain.handle_snapshot(driver.now(), snapshot.into());
                             }
                             result => result.map(Either::unwrap_left),
                         };
@@ -190,6 +194,7 @@ impl ChainDriver {
             ChainAction::ReadCommitInputs {
                 catalog,
                 versions,
+                request_ids,
                 timelines,
             } => {
                 let (follower, check) = (
@@ -204,11 +209,9 @@ impl ChainDriver {
                         timelines
                     };
                     let mut inputs = store
-                        .read_commit_inputs(&catalog, versions, timelines)
+                        .read_commit_inputs(&catalog, versions, &request_ids, timelines)
                         .await?;
-                    let to_error =
-                        |_| StoreError::CatalogUnavailable("the process is stopping".to_owned());
-                    check.await.map_err(to_error)??;
+                    check.await.map_err(|_| StoreError::from_shutdown())??;
                     inputs
                         .archived_timelines
                         .extend(copied.into_iter().flatten());
@@ -227,15 +230,14 @@ impl ChainDriver {
                 batch,
                 needs_read_back,
             } => {
-                let hedger = self.write_hedger.clone();
-                // A second write to a directory would wait for the same disk.
-                let is_small = batch.estimate_work() <= MAX_HEDGED_TIMELINES
-                    && store.get_directory().is_none();
+                let is_small = batch.estimate_work() <= MAX_HEDGED_TIMELINES;
+                let hedger = is_small.then(|| self.write_hedger.clone());
+                let create = move |store: RemoteStore| {
+                    let batch = batch.clone();
+                    async move { store.create_batch(batch, needs_read_back).await }
+                };
                 self.start_request(
-                    async move {
-                        let create = || store.create_batch(batch.clone(), needs_read_back);
-                        hedger.run_request(is_small, create).await
-                    },
+                    async move { store.send_hedged(hedger.as_ref(), create).await },
                     estimate_work,
                     |driver, result| {
                         let winner = driver.finish_commit_step(result);
@@ -244,7 +246,7 @@ impl ChainDriver {
                         {
                             let position = winner.batch.get_position();
                             driver.early_check =
-                                Some((position, driver.now(), driver.start_check(position)));
+                                Some((position, tokio::spawn(driver.check_store(position))));
                         }
                         driver.chain.handle_creation(driver.now(), winner);
                     },
@@ -268,25 +270,23 @@ impl ChainDriver {
         }
     }
 
-    fn start_check(&self, position: CatalogPosition) -> PredecessorCheck {
+    fn check_store(&self, position: CatalogPosition) -> impl Future<Output = CheckResult> + use<> {
         let (store, hedger) = (self.follower.store.clone(), self.read_hedger.clone());
-        let check = async move {
-            hedger
-                .run_request(true, || store.check_predecessor(position))
-                .await
-        };
-        tokio::spawn(check)
+        async move {
+            store.check_predecessor(position, &hedger).await?;
+            Ok(tokio::time::Instant::now())
+        }
     }
 
-    fn take_check(&mut self, head: CatalogPosition) -> PredecessorCheck {
-        match self.early_check.take() {
-            Some((position, start_time, check))
-                if position == head && self.now() - start_time <= MAX_CHECK_AGE =>
-            {
-                check
+    fn take_check(&mut self, head: CatalogPosition) -> JoinHandle<CheckResult> {
+        let early_check = (self.early_check.take()).filter(|(position, _)| *position == head);
+        let check = self.check_store(head);
+        tokio::spawn(async move {
+            match OptionFuture::from(early_check.map(|(_, task)| task)).await {
+                Some(Ok(Ok(time))) if time.elapsed() <= MAX_CHECK_AGE => Ok(time),
+                _ => check.await,
             }
-            _ => self.start_check(head),
-        }
+        })
     }
 
     pub(super) fn close_link(&mut self, link: LinkId) {

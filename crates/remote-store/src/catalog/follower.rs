@@ -208,8 +208,7 @@ impl CatalogFollower {
             (self.request_count.fetch_add(1, Relaxed), oneshot::channel());
         let input = Input::new(work_size, move |driver| input(driver, request, reply));
         _ = self.inputs.send(input);
-        let to_error = |_| StoreError::CatalogUnavailable("the process is stopping".to_owned());
-        async move { receiver.await.map_err(to_error)? }
+        async move { receiver.await.map_err(|_| StoreError::from_shutdown())? }
     }
 
     /// Runs `query` after the inputs that the chain has already received.

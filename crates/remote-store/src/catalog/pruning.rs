@@ -4,11 +4,13 @@
 //! compared with the store at any age.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use walbroker_catalog::chain::Epoch;
+use itertools::Either::{self, Left, Right};
+use walbroker_catalog::chain::{BatchRead, Epoch, ReadEnd, StoredBatch};
 use walbroker_catalog::{Catalog, CatalogPosition, CatalogScope};
 use walbroker_core::{BatchId, CatalogVersion, ClusterId};
 
 use super::chain::MAX_PARALLEL_READS;
+use super::hedging::RequestHedger;
 use crate::envelope::Envelope;
 use crate::keys::{BATCHES_PREFIX, format_batch_key, parse_version};
 use crate::retry::retry_corrupt_read;
@@ -31,11 +33,12 @@ impl RemoteStore {
     pub(super) async fn require_open_epoch(
         &self,
         version: CatalogVersion,
+        hedger: Option<&RequestHedger>,
     ) -> Result<(), StoreError> {
-        if self
-            .has_object(&format_record_key(Epoch::from_version(version)))
-            .await?
-        {
+        let epoch = Epoch::from_version(version);
+        let find_record =
+            |store: Self| async move { store.has_object(&format_record_key(epoch)).await };
+        if self.send_hedged(hedger, find_record).await? {
             return Err(StoreError::ClosedEpoch(version));
         }
         Ok(())
@@ -47,8 +50,8 @@ impl RemoteStore {
         version: CatalogVersion,
     ) -> Result<(), StoreError> {
         tokio::try_join!(
-            self.require_open_epoch(version),
-            self.require_open_epoch(version)
+            self.require_open_epoch(version, None),
+            self.require_open_epoch(version, None)
         )
         .map(drop)
     }
@@ -75,10 +78,29 @@ impl RemoteStore {
             }))
     }
 
-    /// Returns the snapshot with which a process continues `head`, whose epoch is closed.
-    pub(super) async fn load_successor(&self, head: &Catalog) -> Result<Catalog, StoreError> {
+    /// Returns the batches of `read`, or else a snapshot that continues `head`: if its epoch is closed,
+    /// or if that spares the process many batches.
+    pub(super) async fn read_successors(
+        &self,
+        head: &Catalog,
+        read: BatchRead,
+    ) -> Result<Either<(Vec<StoredBatch>, ReadEnd), Catalog>, StoreError> {
+        if let Some(min_version) = read.min_snapshot_version
+            && self.read_snapshot_hint().await? >= Some(min_version)
+            && let Ok(snapshot) = self.load_successor(head).await
+            && snapshot.get_version() >= min_version
+        {
+            return Ok(Right(snapshot));
+        }
+        match self.read_batches(read, None).await {
+            Err(StoreError::ClosedEpoch(_)) => self.load_successor(head).await.map(Right),
+            result => result.map(Left),
+        }
+    }
+
+    async fn load_successor(&self, head: &Catalog) -> Result<Catalog, StoreError> {
         self.check_catalog_position(head.get_position()).await?;
-        let snapshot = self.load_latest_snapshot(head.get_scope()).await?;
+        let snapshot = (self.run_confirmed(self.load_latest_snapshot(head.get_scope()))).await?;
         let snapshot = snapshot.filter(|snapshot| snapshot.get_version() > head.get_version());
         snapshot.ok_or(StoreError::ClosedEpoch(head.get_version()))
     }

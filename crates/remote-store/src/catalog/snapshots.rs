@@ -61,6 +61,11 @@ fn create_object_name(catalog: &Catalog) -> SnapshotObject {
 }
 
 impl RemoteStore {
+    pub(super) async fn read_snapshot_hint(&self) -> Result<Option<CatalogVersion>, StoreError> {
+        let hint = self.read_object(HINT_KEY).await?;
+        Ok(hint.and_then(|hint| HINT_ENVELOPE.decode_value(HINT_KEY, &hint).ok()))
+    }
+
     /// Returns the latest snapshot that is intact.
     pub(super) async fn load_latest_snapshot(
         &self,
@@ -71,16 +76,13 @@ impl RemoteStore {
             let catalog = Box::pin(self.load_latest_snapshot(CatalogScope::All)).await?;
             return Ok(run_blocking(move || Some(catalog?.restrict_scope(scope))).await);
         }
-        let hint = self.read_object(HINT_KEY).await?;
-        if let Some(version) =
-            hint.and_then(|hint| HINT_ENVELOPE.decode_value(HINT_KEY, &hint).ok())
-        {
+        if let Some(version) = self.read_snapshot_hint().await? {
             let key = format_snapshot_key(version);
             // An author that was paused may have overwritten the hint.
             let load = async {
                 tokio::try_join!(
                     self.load_snapshot(&key, scope),
-                    self.require_open_epoch(version)
+                    self.require_open_epoch(version, None)
                 )
             };
             if let Some((catalog, ())) = skip_damage(load.await)? {
@@ -153,7 +155,7 @@ impl RemoteStore {
     }
 
     /// Stores `catalog`, or a later version, as a snapshot, and deletes superseded snapshots.
-    pub(super) async fn write_snapshot(&self, catalog: &Catalog) -> Result<(), StoreError> {
+    pub async fn write_snapshot(&self, catalog: &Catalog) -> Result<(), StoreError> {
         let catalog = match catalog.get_scope() {
             CatalogScope::All => catalog.clone(),
             _ => self.load_catalog(CatalogScope::All).await?,

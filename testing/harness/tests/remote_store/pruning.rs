@@ -18,8 +18,8 @@ fn open_store(path: &Path) -> RemoteStore {
     RemoteStore::open(&StoreSettings::from_directory(path)).unwrap()
 }
 
-/// A store whose first epoch is deleted.
-struct PrunedStore {
+/// A store with a complete epoch, and a snapshot after it.
+struct LongChain {
     directory: TempDir,
     path: PathBuf,
     /// The version with timelines 0 and 1, which the directory `cache` holds.
@@ -28,7 +28,7 @@ struct PrunedStore {
     author: CatalogClient,
 }
 
-impl PrunedStore {
+impl LongChain {
     async fn create() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("store");
@@ -66,13 +66,6 @@ impl PrunedStore {
             .create_timelines(&build_requests(2..3))
             .await
             .unwrap();
-        store.prune_chain(Epoch(1)).await.unwrap();
-        assert_eq!(
-            std::fs::read_dir(path.join("catalog/batches"))
-                .unwrap()
-                .count(),
-            258
-        );
         Self {
             directory,
             path,
@@ -90,9 +83,23 @@ fn list_ids(catalog: &Catalog) -> Vec<u128> {
 }
 
 #[tokio::test]
+async fn process_that_is_far_behind_continues_from_the_snapshot() {
+    let chain = LongChain::create().await;
+    let skipped_key = format_batch_key(CatalogVersion(EPOCH_VERSION_COUNT / 2));
+    std::fs::write(chain.path.join(skipped_key), "unreadable").unwrap();
+    let cache_directory = Some(chain.directory.path().join("cache"));
+    let client = CatalogClient::open(open_store(&chain.path), CatalogScope::All, cache_directory);
+    let catalog = client.await.unwrap().refresh_catalog().await.unwrap();
+    assert_eq!(list_ids(&catalog), [1, 2]);
+}
+
+#[tokio::test]
 async fn process_and_backup_continue_after_an_epoch_is_deleted() {
-    let pruned = PrunedStore::create().await;
+    let pruned = LongChain::create().await;
     let (store, position) = (open_store(&pruned.path), pruned.old.get_position());
+    store.prune_chain(Epoch(1)).await.unwrap();
+    let batches = std::fs::read_dir(pruned.path.join("catalog/batches"));
+    assert_eq!(batches.unwrap().count(), 258);
     store.check_catalog_position(position).await.unwrap();
     let forked = CatalogPosition {
         batch_id: Some(1.into()),

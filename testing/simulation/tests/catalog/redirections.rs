@@ -72,9 +72,32 @@ fn node_that_is_far_behind_applies_its_folded_batches_only_if_they_are_verified(
     }
 }
 
+#[test]
+fn node_applies_a_snapshot_only_if_it_is_verified() {
+    for store in [COPIED_STORE, ORIGINAL_STORE] {
+        let mut world = World::new(0);
+        let head = world.create_cluster();
+        for index in 0..4 {
+            world.start_process(index, Some(NodeId(index as u32)), head.clone());
+        }
+        let snapshots = [COPIED_STORE, ORIGINAL_STORE].map(|store| world.extend_store(store, 50));
+        let snapshot = snapshots[usize::from(store == ORIGINAL_STORE)].clone();
+        let process = &mut world.processes[0];
+        process.store = store;
+        process.chain.handle_snapshot(world.now, snapshot.into());
+        world.advance_time(Duration::from_secs(10));
+        let position = world.processes[0].chain.get_head().get_position();
+        assert_eq!(position, head.get_position());
+        world.open_ring(4);
+        world.advance_time(Duration::from_secs(10));
+        let position = world.processes[0].chain.get_head().get_position();
+        assert_eq!(position, snapshots[1].get_position());
+    }
+}
+
 impl World {
-    /// Gives `store` the original's batches, and `batch_count` more.
-    fn extend_store(&mut self, store: usize, batch_count: i32) {
+    /// Gives `store` the original's batches, and `batch_count` more. Returns the result.
+    fn extend_store(&mut self, store: usize, batch_count: i32) -> Catalog {
         let mut copy = self.stores[ORIGINAL_STORE].clone();
         let batches = Vec::from_iter(copy.values().map(|stored| Batch::clone(&stored.batch)));
         let mut catalog = Catalog::new(batches[0].cluster);
@@ -88,5 +111,6 @@ impl World {
             copy.insert(batch.version.0, store_batch(batch.into(), false));
         }
         self.stores[store] = copy;
+        catalog
     }
 }

@@ -34,14 +34,21 @@ impl World {
                     let result =
                         (!has_failed).then(|| world.read_batches(process, store, read.clone()));
                     let version = read.get_base_version();
-                    if let Some((batches, end)) = &result
-                        && (read.checks_epoch && earlier_pruning.is_closed(version)
+                    let is_closed = result.as_ref().is_some_and(|(batches, end)| {
+                        read.checks_epoch && earlier_pruning.is_closed(version)
                             || read.needs_final_epoch_check(batches, *end)
-                                && world.pruning.is_closed(version))
-                    {
+                                && world.pruning.is_closed(version)
+                    });
+                    if read.is_urgent {
+                        let batches = result.filter(|_| !is_closed).map(|(batches, _)| batches);
+                        return world.schedule_input(delay, process, |chain, now| {
+                            chain.handle_urgent_read(now, batches.unwrap_or_default())
+                        });
+                    }
+                    if is_closed {
                         let snapshot = world.load_snapshot();
-                        return world.schedule_input(delay, process, |chain, _| {
-                            chain.handle_snapshot(snapshot)
+                        return world.schedule_input(delay, process, |chain, now| {
+                            chain.handle_snapshot(now, snapshot)
                         });
                     }
                     world.schedule_input(delay, process, |chain, now| {
@@ -49,7 +56,10 @@ impl World {
                     });
                 }
                 ChainAction::ReadCommitInputs {
-                    catalog, versions, ..
+                    catalog,
+                    versions,
+                    request_ids,
+                    ..
                 } => {
                     world
                         .paths
@@ -58,10 +68,13 @@ impl World {
                         has_failed || !world.has_position(store, catalog.get_position());
                     let read_batch =
                         |version| Some(Batch::clone(&world.find_batch(store, version)?.batch));
-                    let batches = versions.map(read_batch).collect::<Option<_>>();
-                    let inputs = batches.filter(|_| !has_failed).map(|batches| CommitInputs {
-                        batches,
-                        ..CommitInputs::default()
+                    let batches = versions.map(read_batch).collect::<Option<Vec<_>>>();
+                    let inputs = batches.filter(|_| !has_failed).map(|batches| {
+                        let mut inputs = CommitInputs::default();
+                        for batch in batches {
+                            inputs.add_batch(batch, &request_ids);
+                        }
+                        inputs
                     });
                     world.schedule_input(delay, process, |chain, now| {
                         chain.handle_commit_inputs(now, inputs)
@@ -155,7 +168,10 @@ impl World {
         }
         for version in read.versions {
             let Some(stored) = self.find_batch(store, version) else {
-                self.misinformed_processes.remove(&process);
+                // A process draws no conclusion from the 404 of an urgent read.
+                if !read.is_urgent {
+                    self.misinformed_processes.remove(&process);
+                }
                 return (batches, ReadEnd::Absent);
             };
             if self.draw_fault() && self.misinformed_processes.insert(process) {
