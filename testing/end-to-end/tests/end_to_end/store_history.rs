@@ -11,6 +11,7 @@ mod fleet_starts;
 mod late_clone;
 mod mock_verifier;
 mod outdated_clients;
+mod pruning;
 mod random_recovery;
 mod recovery;
 mod restarts;
