@@ -224,8 +224,9 @@ impl Catalog {
         next.follow_shard_moves(self)?;
         for batch in batches {
             next.note_unrecorded_consumers(batch);
-            for spec in &batch.timelines {
-                next.put_timeline(*spec);
+            match next.scope {
+                CatalogScope::All => next.timelines.set_timelines(&batch.timelines),
+                _ => (batch.timelines.iter()).for_each(|spec| next.put_timeline(*spec)),
             }
             next.tables.apply_changes(&batch.tables);
             for (index, &timeline) in batch.removed_timelines.iter().enumerate() {

@@ -347,6 +347,17 @@ impl Catalog {
         if self.get_timeline(spec.id).is_some() {
             return Err(CatalogError::DuplicateTimeline(spec.id));
         }
+        self.check_new_timeline(&spec, true)?;
+        self.put_timeline(spec);
+        Ok(())
+    }
+
+    /// Validates a timeline that the catalog lacks. A placement's own members need no `checks_members`.
+    pub(super) fn check_new_timeline(
+        &self,
+        spec: &TimelineSpec,
+        checks_members: bool,
+    ) -> Result<(), CatalogError> {
         if self.is_deleted(spec.id) {
             return Err(CatalogError::DeletedTimeline(spec.id));
         }
@@ -362,11 +373,13 @@ impl Catalog {
         if spec.membership != Membership::new(members) || !members.contains(&spec.first_uploader) {
             return Err(CatalogError::InvalidMembership(spec.id));
         }
-        for member in members {
-            self.require_active_node(member, NodeRole::LogNode)?;
-        }
-        for (index, &member) in members.iter().enumerate() {
-            self.require_distinct_rack(member, members[..index].iter().copied())?;
+        if checks_members {
+            for member in members {
+                self.require_active_node(member, NodeRole::LogNode)?;
+            }
+            for (index, &member) in members.iter().enumerate() {
+                self.require_distinct_rack(member, members[..index].iter().copied())?;
+            }
         }
         match spec.consumer {
             ConsumerSpec::Shard(shard) if self.get_shard(shard).is_none() => {
@@ -375,10 +388,7 @@ impl Catalog {
             ConsumerSpec::External(node) if self.get_node(node).is_some() => {
                 Err(CatalogError::ConsumerIdInUse(node))
             }
-            _ => {
-                self.put_timeline(spec);
-                Ok(())
-            }
+            _ => Ok(()),
         }
     }
 

@@ -30,6 +30,7 @@ mod branches;
 pub mod chain;
 mod change;
 mod change_order;
+mod creations;
 mod databases;
 mod deleted_usage;
 mod error;

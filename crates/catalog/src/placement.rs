@@ -45,7 +45,6 @@ impl Catalog {
         &self,
         requests: &[TimelineRequest],
     ) -> Result<Vec<TimelineSpec>, CatalogError> {
-        self.require_full_scope()?;
         let mut placement = Placement::new(self)?;
         requests
             .iter()
@@ -65,7 +64,7 @@ struct PageServerLoad {
     shards: Vec<(usize, ShardId)>,
 }
 
-struct Placement<'a> {
+pub(super) struct Placement<'a> {
     catalog: &'a Catalog,
     ring: Ring,
     neighbourhoods: FxHashMap<NodeId, Vec<RingNode>>,
@@ -77,7 +76,8 @@ struct Placement<'a> {
 }
 
 impl<'a> Placement<'a> {
-    fn new(catalog: &'a Catalog) -> Result<Self, CatalogError> {
+    pub(super) fn new(catalog: &'a Catalog) -> Result<Self, CatalogError> {
+        catalog.require_full_scope()?;
         let seed = TimelineId::from(u128::from(catalog.get_version().0));
         let page_servers = catalog
             .iter_active_nodes(NodeRole::PageServer)
@@ -112,7 +112,10 @@ impl<'a> Placement<'a> {
         })
     }
 
-    fn place_timeline(&mut self, request: &TimelineRequest) -> Result<TimelineSpec, CatalogError> {
+    pub(super) fn place_timeline(
+        &mut self,
+        request: &TimelineRequest,
+    ) -> Result<TimelineSpec, CatalogError> {
         if !(0.0..=8.0).contains(&request.placement_skew) {
             return Err(CatalogError::InvalidSkew(request.placement_skew));
         }

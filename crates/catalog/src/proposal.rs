@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
+use super::creations::CreationPlanner;
 use super::{Batch, Catalog, CatalogError, Change, TimelineRequest, TimelineSpec};
 
 /// The limit on the changes of one commit. Every node holds a whole batch in memory to apply it.
@@ -90,12 +91,13 @@ struct Footprint {
 }
 
 impl Footprint {
-    fn add_batch(&mut self, batch: &Batch) {
+    fn add_batch(&mut self, batch: &Batch, needs_timelines: bool) {
         let version = batch.version;
         self.nodes
             .extend(batch.nodes.iter().map(|node| (node.id, version)));
-        self.timelines
-            .extend(iter_timelines(batch).map(|timeline| (timeline, version)));
+        if needs_timelines {
+            (self.timelines).extend(iter_timelines(batch).map(|timeline| (timeline, version)));
+        }
         self.applied_ids
             .extend(batch.request_ids.iter().map(|&id| (id, version)));
         self.rejected_ids
@@ -160,7 +162,9 @@ impl Catalog {
         incomplete_version: CatalogVersion,
     ) -> (Batch, Vec<Decision>) {
         let mut footprint = Footprint::default();
-        history.for_each(|batch| footprint.add_batch(batch));
+        let (creation_indexes, other_indexes): (Vec<_>, Vec<_>) =
+            (0..proposals.len()).partition(|&index| proposals[index].has_only_creations());
+        history.for_each(|batch| footprint.add_batch(batch, !other_indexes.is_empty()));
         let mut group = Group {
             incomplete_version,
             history_fleet_version: footprint.fleet_version,
@@ -171,18 +175,30 @@ impl Catalog {
             change_count: 0,
         };
         // Preparing a placement costs far more than placing one timeline.
-        let requests: Vec<_> = (proposals.iter())
-            .flat_map(|proposal| proposal.creations.iter().copied())
+        let requests: Vec<_> = (other_indexes.iter())
+            .flat_map(|&index| proposals[index].creations.iter().copied())
             .collect();
         let specs = self.place_requests(&requests).unwrap_or_default();
-        let mut specs = specs.into_iter();
-        let decide = |proposal: &&Proposal| {
-            let specs = specs.by_ref().take(proposal.creations.len()).collect();
-            group.add_proposal(proposal, specs)
-        };
-        let decisions = proposals.iter().map(decide).collect();
-        group.catalog.version = self.version.next();
-        let mut batch = group.catalog.compute_batch(self);
+        let (mut specs, mut decisions) =
+            (specs.into_iter(), vec![Decision::Deferred; proposals.len()]);
+        for index in other_indexes {
+            let specs = specs.by_ref().take(proposals[index].creations.len());
+            decisions[index] = group.add_proposal(proposals[index], specs.collect());
+        }
+        let mut catalog = group.catalog.clone();
+        let mut new_specs = Vec::new();
+        if !creation_indexes.is_empty() {
+            let requests = (creation_indexes.iter()).flat_map(|&index| &proposals[index].creations);
+            let mut planner = CreationPlanner::new(&catalog, requests.map(|it| it.id).collect());
+            for index in creation_indexes {
+                decisions[index] = group.add_creations(proposals[index], &mut planner);
+            }
+            new_specs = planner.into_specs();
+        }
+        catalog.version = self.version.next();
+        let mut batch = catalog.compute_batch(self);
+        batch.timelines.append(&mut new_specs);
+        batch.timelines.sort_unstable_by_key(|spec| spec.id);
         batch.request_ids = group.applied_ids;
         batch.rejected_request_ids = group.rejected_ids;
         (batch, decisions)
@@ -200,23 +216,62 @@ impl Catalog {
 }
 
 impl Group {
-    fn add_proposal(&mut self, proposal: &Proposal, specs: Vec<TimelineSpec>) -> Decision {
-        let version = self.catalog.version;
-        let base_version = proposal.base_version;
-        let find_version = |versions: &FxHashMap<u128, CatalogVersion>| {
-            versions
-                .get(&proposal.id)
-                .copied()
-                .filter(|&version| version > base_version)
-        };
-        if let Some(version) = find_version(&self.footprint.applied_ids) {
-            return Decision::Applied(version);
+    /// Returns the decision on a proposal that is already applied, or for which the batch is full.
+    fn find_early_decision(&self, proposal: &Proposal) -> Option<Decision> {
+        let version = self.footprint.applied_ids.get(&proposal.id);
+        if let Some(&version) = version.filter(|&&version| version > proposal.base_version) {
+            return Some(Decision::Applied(version));
         }
         let change_count = self.change_count + proposal.get_change_count();
-        if self.change_count > 0 && change_count > MAX_CHANGES_PER_COMMIT {
-            return Decision::Deferred;
+        (self.change_count > 0 && change_count > MAX_CHANGES_PER_COMMIT)
+            .then_some(Decision::Deferred)
+    }
+
+    fn is_rejected(&self, proposal: &Proposal) -> bool {
+        self.footprint.rejected_ids.get(&proposal.id) > Some(&proposal.base_version)
+    }
+
+    fn record_application(&mut self, proposal: &Proposal) -> Decision {
+        let version = self.catalog.version.next();
+        self.footprint.applied_ids.insert(proposal.id, version);
+        self.applied_ids.push(proposal.id);
+        self.change_count += proposal.get_change_count();
+        Decision::Applied(version)
+    }
+
+    fn record_rejection(&mut self, proposal: &Proposal) {
+        if !self.is_rejected(proposal) {
+            let version = self.catalog.version.next();
+            self.footprint.rejected_ids.insert(proposal.id, version);
+            self.rejected_ids.push(proposal.id);
         }
-        let is_rejected = find_version(&self.footprint.rejected_ids).is_some();
+    }
+
+    fn add_creations(
+        &mut self,
+        proposal: &Proposal,
+        planner: &mut CreationPlanner<'_>,
+    ) -> Decision {
+        if let Some(decision) = self.find_early_decision(proposal) {
+            return decision;
+        }
+        // The copy of a refused proposal gets the refusal again, while its cause lasts.
+        let is_rejected = self.is_rejected(proposal);
+        match planner.add_requests(&proposal.creations, is_rejected) {
+            Ok(()) if is_rejected => Decision::Conflict,
+            Ok(()) => self.record_application(proposal),
+            Err(error) => {
+                self.record_rejection(proposal);
+                Decision::Refused(error)
+            }
+        }
+    }
+
+    fn add_proposal(&mut self, proposal: &Proposal, specs: Vec<TimelineSpec>) -> Decision {
+        if let Some(decision) = self.find_early_decision(proposal) {
+            return decision;
+        }
+        let base_version = proposal.base_version;
         // Every later copy has the same conflict, so it needs no record. A digest can match again.
         if proposal.is_conditional
             && self.history_fleet_version > base_version
@@ -237,26 +292,17 @@ impl Group {
                 let effect = next.compute_batch(&self.catalog);
                 if effect.is_empty() {
                     Decision::Unchanged
-                } else if is_rejected || self.has_conflict(&effect, base_version) {
+                } else if self.is_rejected(proposal) || self.has_conflict(&effect, base_version) {
                     Decision::Conflict
                 } else {
-                    self.footprint.add_batch(&effect);
-                    self.footprint
-                        .applied_ids
-                        .insert(proposal.id, version.next());
-                    self.applied_ids.push(proposal.id);
-                    next.version = version;
-                    (self.catalog, self.change_count) = (next, change_count);
-                    return Decision::Applied(version.next());
+                    self.footprint.add_batch(&effect, true);
+                    next.version = self.catalog.version;
+                    self.catalog = next;
+                    return self.record_application(proposal);
                 }
             }
         };
-        if !is_rejected {
-            self.footprint
-                .rejected_ids
-                .insert(proposal.id, version.next());
-            self.rejected_ids.push(proposal.id);
-        }
+        self.record_rejection(proposal);
         rejection
     }
 

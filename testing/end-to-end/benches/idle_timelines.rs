@@ -1,4 +1,4 @@
-//! Restarts, reboots and replaces log nodes that hold many idle timelines.
+//! Creates many idle timelines, and restarts, reboots and replaces their log nodes.
 //!
 //! Run it with `cargo bench --bench idle_timelines`. Each store request takes 25 ms, and 200 ms at p99.
 
@@ -10,8 +10,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, interval, sleep};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, interval, sleep, sleep_until};
 use walbroker_catalog::{ConsumerSpec, TimelineRequest};
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::{NodeId, TimelineId};
@@ -19,18 +21,22 @@ use walbroker_harness::polling::wait_with_timeout;
 use walbroker_harness::store_service::{StoreLatency, StoreService, StoreServiceSettings};
 use walbroker_local_cluster::{LocalNode, NodeName};
 use walbroker_page_core::Record;
+use walbroker_proto::Identity;
 
 use crate::support::{BINARY, TestCluster, create_timelines};
 
 const TIMEOUT: Duration = Duration::from_mins(10);
 const APPEND_INTERVAL: Duration = Duration::from_millis(20);
 const PROBED_TIMELINE_COUNT: usize = 10;
-const CREATION_SIZE: usize = 100_000;
+const REQUEST_SIZE: usize = 20_000;
+const BURST_SECONDS: u32 = 15;
 const SEGMENT_BYTES: u64 = 16 << 20;
 const UNVERIFIED_METRIC: &str = "walbroker_log_node_unverified_replicas";
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum Step {
+    /// Create single timelines at `burst_rate`, from all clients
+    Burst,
     /// Kill a log node, and start it
     Restart,
     /// Reboot all log nodes and page servers
@@ -49,7 +55,13 @@ struct Arguments {
     nodes_per_rack: u32,
     #[arg(long, default_value_t = 667_000)]
     timelines: usize,
-    /// How many of them get a record
+    /// Clients that create timelines at the same time
+    #[arg(long, default_value_t = 30)]
+    clients: usize,
+    /// Creations per second in the step `burst`
+    #[arg(long, default_value_t = 5000)]
+    burst_rate: u32,
+    /// How many of the timelines get a record
     #[arg(long, default_value_t = 0)]
     written_timelines: usize,
     /// Further timelines on stopped nodes, which cost the others only their catalog entries
@@ -133,9 +145,35 @@ impl Bench {
     async fn connect_client(&self) -> Client {
         let settings = ClientSettings {
             timeout: TIMEOUT,
+            transport: (self.cluster.create_transport_settings(Identity::Admin)).unwrap(),
             ..ClientSettings::from_nodes(self.cluster.get_log_node_addresses())
         };
         Client::connect_without_listing(&settings).await.unwrap()
+    }
+
+    async fn connect_clients(&self) -> Vec<Client> {
+        join_all((0..self.arguments.clients).map(|_| self.connect_client())).await
+    }
+
+    async fn measure_burst(&self) {
+        let (clients, rate) = (self.connect_clients().await, self.arguments.burst_rate);
+        let (mut tasks, start_time) = (JoinSet::new(), Instant::now());
+        for index in 0..rate * BURST_SECONDS {
+            let due_time = start_time + Duration::from_secs(1) * index / rate;
+            if due_time > Instant::now() {
+                sleep_until(due_time).await;
+            }
+            let client = clients[rand::random_range(0..clients.len())].clone();
+            tasks.spawn(async move {
+                create_timelines(&client, 1, SEGMENT_BYTES).await;
+                due_time.elapsed()
+            });
+        }
+        let mut latencies = tasks.join_all().await;
+        latencies.sort();
+        let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
+        let commit_p99 = self.compute_commit_p99(start_time);
+        println!("creation p50 {p50:.1?} and p99 {p99:.1?}, commit p99 {commit_p99:.1?}");
     }
 
     async fn add_log_node(&mut self, id: u32, rack: u32) -> NodeName {
@@ -147,13 +185,24 @@ impl Bench {
     }
 
     async fn create_idle_timelines(&mut self) {
-        let mut ids = Vec::new();
-        while ids.len() < self.arguments.timelines {
-            let count = CREATION_SIZE.min(self.arguments.timelines - ids.len());
-            let specs = create_timelines(&self.connect_client().await, count, SEGMENT_BYTES).await;
-            ids.extend(specs.iter().map(|spec| spec.id));
-        }
-        for ids in ids[..self.arguments.written_timelines].chunks(CREATION_SIZE) {
+        let (count, start_time) = (self.arguments.timelines, Instant::now());
+        let clients = self.connect_clients().await;
+        let create_part = |(first, client): (usize, &Client)| {
+            let (count, client) = (REQUEST_SIZE.min(count - first), client.clone());
+            tokio::spawn(async move { create_timelines(&client, count, SEGMENT_BYTES).await })
+        };
+        let parts = (0..count).step_by(REQUEST_SIZE).zip(clients.iter().cycle());
+        let specs = stream::iter(parts)
+            .map(create_part)
+            .buffer_unordered(clients.len());
+        let ids = specs.flat_map(|specs| stream::iter(specs.unwrap()).map(|spec| spec.id));
+        let ids: Vec<_> = ids.collect().await;
+        println!(
+            "creation: {:.0} a second, commit p99 {:.1?}",
+            count as f64 / start_time.elapsed().as_secs_f64(),
+            self.compute_commit_p99(start_time)
+        );
+        for ids in ids[..self.arguments.written_timelines].chunks(REQUEST_SIZE) {
             let client = self.connect_client().await;
             client
                 .get_catalog_client()
@@ -170,7 +219,9 @@ impl Bench {
             client.close().await;
         }
         if self.arguments.foreign_timelines > 0 {
+            let start_time = Instant::now();
             self.create_foreign_timelines().await;
+            println!("foreign timelines: {:.1?}", start_time.elapsed());
         }
         wait_with_timeout(TIMEOUT, "all replicas hibernate", async || {
             let name = "walbroker_log_node_hibernating_replicas";
@@ -186,7 +237,7 @@ impl Bench {
             self.cluster.get_node_mut(name).kill_process().unwrap();
         }
         let create_part = async |_| {
-            let requests = Vec::from_iter((0..CREATION_SIZE).map(|_| TimelineRequest {
+            let requests = Vec::from_iter((0..REQUEST_SIZE).map(|_| TimelineRequest {
                 members: Some(members),
                 consumer: Some(ConsumerSpec::NONE),
                 ..TimelineRequest::new(rand::random::<u128>().into())
@@ -195,9 +246,9 @@ impl Bench {
             let catalog = client.get_catalog_client();
             catalog.create_timelines(&requests).await.unwrap();
         };
-        let parts = 0..self.arguments.foreign_timelines / CREATION_SIZE;
+        let parts = 0..self.arguments.foreign_timelines / REQUEST_SIZE;
         stream::iter(parts)
-            .for_each_concurrent(2, create_part)
+            .for_each_concurrent(self.arguments.clients, create_part)
             .await;
     }
 
@@ -289,6 +340,7 @@ impl Bench {
     async fn run_step(&mut self, step: Step) {
         let [second, third] = [2, 3].map(get_log_node);
         match step {
+            Step::Burst => self.measure_burst().await,
             Step::Restart => {
                 self.cluster.get_node_mut(third).kill_process().unwrap();
                 self.measure_start(&[third]).await
@@ -349,7 +401,7 @@ async fn main() {
         settings.binary = arguments.binary.clone();
         settings.store = Some(store.get_store_settings("client"));
         settings.log_node_count = 3 * arguments.nodes_per_rack;
-        settings.page_server_count = 2;
+        (settings.page_server_count, settings.use_tls) = (2, true);
         if matches!(steps.last(), Some(Step::ReplaceRack)) {
             (settings.log_node_arguments).push("--replacement-timeout=15s".into());
         }
@@ -367,9 +419,7 @@ async fn main() {
         let commits = bench.commits.clone();
         tokio::spawn(probe_timeline(client.clone(), spec.id, commits));
     }
-    let start_time = Instant::now();
     bench.create_idle_timelines().await;
-    println!("creation: {:.1?}", start_time.elapsed());
     for step in steps {
         sleep(Duration::from_secs(3)).await;
         bench.print_usage();

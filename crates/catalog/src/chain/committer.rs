@@ -16,6 +16,9 @@ use crate::{Archival, Batch, Catalog, Change, Decision, Proposal};
 
 /// Bounds the batches that are searched for an earlier attempt of a proposal.
 const MAX_PROPOSAL_AGE: u64 = 4096;
+/// A commit of this size takes under a second, after which callers would turn to another committer.
+const TARGET_CHANGE_COUNT: usize = 200_000;
+const MAX_SMALL_CHANGE_COUNT: usize = 1024;
 /// A node whose commit has failed, or has taken this long, leaves the next ones to another node.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const FAILURE_PAUSE: Duration = Duration::from_secs(5);
@@ -174,11 +177,24 @@ impl Committer {
         is_yielding
     }
 
+    /// Takes the oldest large proposals up to [`TARGET_CHANGE_COUNT`], and all small ones.
+    fn take_waiters(&mut self) -> Vec<Waiter> {
+        let mut total_count = 0;
+        let is_taken = |waiter: &mut Waiter| {
+            let count = waiter.proposal.get_change_count();
+            let is_small = count <= MAX_SMALL_CHANGE_COUNT;
+            let is_first = total_count == 0;
+            total_count += if is_small { 0 } else { count };
+            is_small || is_first || total_count <= TARGET_CHANGE_COUNT
+        };
+        self.queue.extract_if(.., is_taken).collect()
+    }
+
     fn start_commit(&mut self, now: Instant, log: &mut ChainLog) {
         let head = log.get_head().clone();
         let version = head.get_version();
         let min_version = CatalogVersion(version.0.saturating_sub(MAX_PROPOSAL_AGE));
-        let mut waiters = std::mem::take(&mut self.queue);
+        let mut waiters = self.take_waiters();
         let is_invalid =
             |waiter: &mut Waiter| !(min_version..=version).contains(&waiter.proposal.base_version);
         for waiter in waiters.extract_if(.., is_invalid) {

@@ -15,6 +15,8 @@ use crate::{Catalog, CatalogError, Change, NodeState, PlannedMove};
 
 /// The least time between the starts of two rounds. Each round commits at most one catalog version.
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// The moves of one round reach each node's event loop together, and delay its commits.
+const MAX_BEGUN_MOVE_COUNT: usize = 6144;
 /// While a joining node is down, its timelines tolerate no failure of a staying member.
 const JOINING_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// While a staying member cannot vote, the joint quorum waits for the whole copy.
@@ -180,6 +182,7 @@ impl Coordinator {
         if !self.is_rate_limited(now) && !self.is_stalled(now) {
             let max_count = window.min(self.limits.max_concurrent_moves.get());
             let free_count = max_count.saturating_sub(self.active_moves.len());
+            let free_count = free_count.min(MAX_BEGUN_MOVE_COUNT);
             self.probed_moves = self
                 .planned_moves
                 .drain(..free_count.min(self.planned_moves.len()))

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::{
     ConsumerSpec, Lsn, Membership, MembershipVersion, NodeId, Replacement, ShardId, TenantId,
     TimelineId,
@@ -271,6 +272,39 @@ impl Leaf {
                 layout.write_row(id, &values, row);
             }
         })
+    }
+
+    /// Returns a copy with `specs`, each at its result of [`Self::find_index`]. Returns `None` if one
+    /// needs wider columns, or if that would exceed `max_row_count`.
+    pub(super) fn merge_rows(
+        &self,
+        specs: &[TimelineSpec],
+        indexes: &[Result<usize, usize>],
+        max_row_count: usize,
+    ) -> Option<Self> {
+        let (layout, row_bytes) = (self.layout, self.layout.get_row_bytes());
+        let row_count = self.get_row_count() + indexes.iter().filter(|it| it.is_err()).count();
+        let has_space = |spec| layout.can_hold(&encode_values(spec));
+        (row_count <= max_row_count && specs.iter().all(has_space)).then(|| {
+            Self::build(layout, row_count, |mut rows| {
+                let mut offset = 0;
+                for (spec, &index) in specs.iter().zip(indexes) {
+                    let (Ok(end) | Err(end)) = index;
+                    let kept_rows = &self.rows[offset..end * row_bytes];
+                    let (start, rest) = rows.split_at_mut(kept_rows.len());
+                    start.copy_from_slice(kept_rows);
+                    let row;
+                    (row, rows) = rest.split_at_mut(row_bytes);
+                    layout.write_row(spec.id, &encode_values(spec), row);
+                    offset = (end + usize::from(index.is_ok())) * row_bytes;
+                }
+                rows.copy_from_slice(&self.rows[offset..]);
+            })
+        })
+    }
+
+    pub(super) fn prefetch_rows(&self) {
+        prefetch_object(&*self.rows);
     }
 
     pub(super) fn to_specs(&self) -> Vec<TimelineSpec> {

@@ -4,6 +4,7 @@
 //! versions share all other memory, and their difference costs in proportion to the changes.
 //! `journal/compact-catalog.md` has the alternatives.
 
+mod bulk;
 mod counts;
 mod leaf;
 #[cfg(test)]
@@ -136,16 +137,20 @@ impl TimelineTable {
         let leaf =
             (spec.is_some() || leaf.get_row_count() > 1).then(|| leaf.splice_rows(range, spec));
         self.replace_leaf(key, leaf);
+        self.update_indexes(previous.as_ref(), spec);
+    }
+
+    fn update_indexes(&mut self, previous: Option<&TimelineSpec>, spec: Option<&TimelineSpec>) {
         let counts = Arc::make_mut(&mut self.counts);
         if let Some(previous) = previous {
-            counts.add_timeline(&previous, -1);
+            counts.add_timeline(previous, -1);
             if previous.membership.replacement.is_some() {
-                self.moves.remove(&id);
+                self.moves.remove(&previous.id);
             }
         }
         if let Some(spec) = spec {
             counts.add_timeline(spec, 1);
-            self.moves.extend(spec.membership.replacement.map(|_| id));
+            (self.moves).extend(spec.membership.replacement.map(|_| spec.id));
         }
     }
 
@@ -156,12 +161,18 @@ impl TimelineTable {
         }
         match leaf {
             Some(leaf) if leaf.get_row_count() > MAX_LEAF_ROWS => {
-                for specs in leaf.to_specs().chunks(MAX_LEAF_ROWS / 2 + 1) {
-                    self.leaves.insert(specs[0].id, Leaf::from_specs(specs));
-                }
+                self.insert_leaves(&leaf.to_specs())
             }
             Some(leaf) => _ = self.leaves.insert(get_key(&leaf), leaf),
             None => {}
+        }
+    }
+
+    /// `specs` has ascending ids, among which no other leaf has one.
+    fn insert_leaves(&mut self, specs: &[TimelineSpec]) {
+        let leaf_count = specs.len().div_ceil(MAX_LEAF_ROWS);
+        for specs in specs.chunks(specs.len().div_ceil(leaf_count)) {
+            self.leaves.insert(specs[0].id, Leaf::from_specs(specs));
         }
     }
 }

@@ -89,6 +89,13 @@ proptest! {
                 prop_assert_eq!(table.get_timeline(spec.id), model.get(&spec.id).copied());
             }
             check_table(&table, &model, specs[0].id);
+            let updates = Model::from_iter(specs.iter().map(|spec| (spec.id, *spec)));
+            let (ids, mut merged_table) = (Vec::from_iter(updates.keys().copied()), old_table.clone());
+            let existing_ids = ids.iter().copied().filter(|id| old_model.contains_key(id));
+            prop_assert!(existing_ids.eq(old_table.select_existing_ids(&ids)));
+            merged_table.set_timelines(&Vec::from_iter(updates.values().copied()));
+            let merged_model = Model::from_iter(old_model.clone().into_iter().chain(updates));
+            check_table(&merged_table, &merged_model, specs[0].id);
             check_table(&old_table, &old_model, specs[0].id);
             let expected = old_model.values().copied()
                 .merge_join_by(model.values().copied(), |old, new| old.id.cmp(&new.id))

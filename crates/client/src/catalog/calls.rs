@@ -23,9 +23,13 @@ use walbroker_remote_store::{CommitOutcome, ENCODED_TIMELINE_BYTES, decode_batch
 
 use crate::Clock;
 
-/// After this long without response headers, the next node is called too.
+/// After this long without response headers for any call, the next node is called too.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
-/// A node that was silent last time is still called, so it needs no other test.
+/// A node that answers other calls is only busy. Repeating its calls elsewhere would overload the next
+/// node too, so each waits this long.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node that was silent last time gets one call in this interval, beside its successor.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const HEDGE_SETTINGS: HedgeSettings = HedgeSettings {
     min_delay: HEDGE_DELAY,
     max_delay: HEDGE_DELAY,
@@ -100,6 +104,7 @@ pub struct NodeCaller {
     hedging: Mutex<HedgePolicy<Target>>,
     /// The next call to each does not delay the call to its successor.
     failed_targets: Mutex<FxHashSet<Target>>,
+    probe_times: Mutex<FxHashMap<Target, Instant>>,
     clock: Clock,
 }
 
@@ -110,6 +115,7 @@ impl NodeCaller {
             channels: Mutex::default(),
             hedging: Mutex::new(HedgePolicy::new(HEDGE_SETTINGS)),
             failed_targets: Mutex::default(),
+            probe_times: Mutex::default(),
             clock: Clock::start(),
         }
     }
@@ -141,7 +147,8 @@ impl NodeCaller {
     ) -> Result<(usize, T), Status> {
         let (mut calls, mut causes) = (FuturesUnordered::new(), Vec::new());
         let (mut started_count, mut deadline) = (0, Instant::now());
-        let start_time = self.clock.now();
+        // When the last call has started, and since when its node may have been silent.
+        let (mut call_time, mut check_time) = (self.clock.now(), self.clock.now());
         let mut awaited_index: Option<usize> = None;
         let mut failure_code = Code::Unavailable;
         while started_count < targets.len() || !calls.is_empty() {
@@ -175,9 +182,19 @@ impl NodeCaller {
                 }
                 () = is_due => {
                     let now = self.clock.now();
-                    if let Some(index) = awaited_index.take() {
-                        self.hedging.lock().record_silence(now, start_time, targets[index].clone());
+                    let previous_check_time = std::mem::replace(&mut check_time, now);
+                    if let Some(target) = awaited_index.map(|index| &targets[index]) {
+                        let mut hedging = self.hedging.lock();
+                        hedging.record_silence(now, previous_check_time, target.clone());
+                        if !hedging.is_silent(now, target) && now - call_time < BUSY_TIMEOUT {
+                            deadline = Instant::now() + HEDGE_DELAY;
+                            continue;
+                        }
                     }
+                    while started_count + 1 < targets.len() && !self.admit_call(&targets[started_count]) {
+                        started_count += 1;
+                    }
+                    call_time = now;
                     let Some(target) = targets.get(started_count) else {
                         causes.push(format!("{} nodes did not answer", calls.len()));
                         break;
@@ -199,6 +216,19 @@ impl NodeCaller {
         Err(Status::new(failure_code, causes.join("; ")))
     }
 
+    /// Returns false for a silent `target` that has recently been called.
+    fn admit_call(&self, target: &Target) -> bool {
+        if !self.hedging.lock().is_silent(self.clock.now(), target) {
+            return true;
+        }
+        let (mut probe_times, now) = (self.probe_times.lock(), Instant::now());
+        let is_due = (probe_times.get(target)).is_none_or(|&time| now >= time + PROBE_INTERVAL);
+        if is_due {
+            probe_times.insert(target.clone(), now);
+        }
+        is_due
+    }
+
     /// Completes once `target` has left other calls unanswered at two checks in a row.
     async fn wait_for_silence(&self, target: &Target) {
         let mut silent_count = 0;
@@ -218,7 +248,9 @@ impl NodeCaller {
         proposal: &Proposal,
         result_timeout: Duration,
     ) -> Result<CommitOutcome, Status> {
+        let is_urgent = !store.is_empty() && is_urgent(proposal);
         let request = ProposeChangeRequest {
+            accepts_pending: !is_urgent,
             change: Some(ChangeCatalogRequest::new(cluster, proposal)),
             store: store.to_owned(),
             max_format_level: FormatLevel::LATEST.0,
@@ -231,7 +263,7 @@ impl NodeCaller {
         };
         let extension = DURATION_PER_CHANGE * proposal.get_change_count() as u32;
         let (mut targets, mut late_responses) = (targets.to_vec(), SelectAll::new());
-        let hedge_delay = match !store.is_empty() && is_urgent(proposal) {
+        let hedge_delay = match is_urgent {
             true => URGENT_HEDGE_DELAY.min(result_timeout),
             false => result_timeout,
         };
@@ -242,9 +274,24 @@ impl NodeCaller {
                 let (index, response) = self
                     .call_first_node(&targets, extension, start_call)
                     .await?;
-                let (mut responses, start_time) = (response.into_inner(), Instant::now());
+                let (mut responses, mut start_time) = (response.into_inner(), Instant::now());
+                let wait_for_result = async {
+                    loop {
+                        let result = timeout(hedge_delay + extension, responses.message()).await;
+                        if result.is_ok() {
+                            (self.hedging.lock())
+                                .record_response(self.clock.now(), targets[index].clone());
+                        }
+                        match result {
+                            Ok(Ok(Some(response))) if response.is_pending => {
+                                start_time = Instant::now()
+                            }
+                            result => break result.ok(),
+                        }
+                    }
+                };
                 let result = tokio::select! {
-                    result = timeout(hedge_delay + extension, responses.message()) => result.ok(),
+                    result = wait_for_result => result,
                     () = self.wait_for_silence(&targets[index]), if index + 1 < targets.len() => None,
                 };
                 Ok::<_, Status>((index, result, responses, start_time.elapsed()))
@@ -267,7 +314,9 @@ impl NodeCaller {
             targets.drain(..=index);
             if has_timed_out {
                 remaining_timeout += (result_timeout + extension).saturating_sub(wait_duration);
-                late_responses.push(responses.take(1).filter_map(|result| ready(result.ok())));
+                let is_final = |response: &ChangeCatalogResponse| !response.is_pending;
+                late_responses
+                    .push(responses.filter_map(move |it| ready(it.ok().filter(is_final))));
             } else {
                 // The other log nodes may have lost the store too, and not know it yet.
                 targets.sort_by_key(|target| {
@@ -320,7 +369,7 @@ pub async fn decode_node_batch(encoded: Bytes) -> Result<Batch, Status> {
 
 #[cfg(test)]
 mod tests {
-    use futures::stream::{BoxStream, once};
+    use futures::stream::{BoxStream, iter};
     use tokio::sync::Semaphore;
     use tonic::{Request, Response, Streaming};
     use walbroker_core::{Generation, NodeId};
@@ -334,6 +383,8 @@ mod tests {
     struct MockCommitter {
         version: u64,
         delay: Duration,
+        /// How many responses precede the result, each after `delay`.
+        pending_count: u32,
         /// How many more proposals it accepts. It leaves later calls without response headers.
         capacity: Arc<Semaphore>,
     }
@@ -352,29 +403,37 @@ mod tests {
 
         async fn propose_change(
             &self,
-            _: Request<ProposeChangeRequest>,
+            request: Request<ProposeChangeRequest>,
         ) -> Result<Response<Self::ProposeChangeStream>, Status> {
             let Self { version, delay, .. } = *self;
             self.capacity.acquire().await.unwrap().forget();
-            let response = async move {
+            let pending_count = self.pending_count * u32::from(request.get_ref().accepts_pending);
+            let responses = iter(0..=pending_count).then(move |index| async move {
                 sleep(delay).await;
                 Ok(ChangeCatalogResponse {
                     version,
+                    is_pending: index < pending_count,
                     ..Default::default()
                 })
-            };
-            Ok(Response::new(once(response).boxed()))
+            });
+            Ok(Response::new(responses.boxed()))
         }
     }
 
     async fn start_committer(version: u64, delay: Duration, capacity: &Arc<Semaphore>) -> Target {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let routes = Routes::default().add_service(CatalogRelayServer::new(MockCommitter {
+        serve_committer(MockCommitter {
             version,
             delay,
+            pending_count: 0,
             capacity: capacity.clone(),
-        }));
+        })
+        .await
+    }
+
+    async fn serve_committer(committer: MockCommitter) -> Target {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let routes = Routes::default().add_service(CatalogRelayServer::new(committer));
         let shutdown = std::future::pending();
         tokio::spawn(async {
             Transport::default()
@@ -408,6 +467,49 @@ mod tests {
         ];
         let caller = NodeCaller::new(Transport::default());
         assert_eq!(propose_changes(&caller, &targets, exclusions).await, 1);
+    }
+
+    /// The calls are lazy, so no connection opens.
+    #[tokio::test(start_paused = true)]
+    async fn calls_to_a_busy_node_are_not_repeated() {
+        let targets = [1, 2].map(|port| Target {
+            address: format!("127.0.0.1:{port}"),
+            identity: None,
+        });
+        let (caller, call_count) = (NodeCaller::new(Transport::default()), Mutex::new(0));
+        let run_call = async |number: u64| {
+            sleep(Duration::from_millis(10 * number)).await;
+            let start_call = |_| {
+                *call_count.lock() += 1;
+                async move {
+                    sleep(Duration::from_millis(5 * number)).await;
+                    Ok(())
+                }
+            };
+            (caller
+                .call_first_node(&targets, Duration::ZERO, start_call)
+                .await)
+                .unwrap()
+        };
+        futures::future::join_all((0..200).map(run_call)).await;
+        assert_eq!(call_count.into_inner(), 200);
+    }
+
+    #[tokio::test]
+    async fn pending_responses_extend_the_result_timeout() {
+        let committer = MockCommitter {
+            version: 7,
+            delay: Duration::from_millis(100),
+            pending_count: 40,
+            capacity: Arc::new(Semaphore::new(1)),
+        };
+        let (targets, proposal) = ([serve_committer(committer).await], Proposal::default());
+        let (caller, timeout) = (
+            NodeCaller::new(Transport::default()),
+            Duration::from_secs(3),
+        );
+        let outcome = caller.send_proposal(&targets, (1.into(), "store"), &proposal, timeout);
+        assert_eq!(outcome.await.unwrap().get_version().0, 7);
     }
 
     #[tokio::test]

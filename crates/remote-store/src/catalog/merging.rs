@@ -1,7 +1,7 @@
 //! Merges a client's concurrent creations, or its deletions, into one proposal.
 //!
-//! A call costs a node far more than a timeline does. With thousands a second, its answers become late,
-//! the clients then call the other nodes too, and nearly all calls time out.
+//! A call costs the committer far more than a timeline does. The interval between two proposals grows
+//! with the number that wait, so the clients of a busy committer call it less often.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -13,8 +13,8 @@ use walbroker_catalog::{Batch, Proposal};
 use super::client::{CatalogClient, Source};
 use crate::StoreError;
 
-/// The least time between two proposals, and the most that merging delays a request.
-const MERGE_INTERVAL: Duration = Duration::from_millis(5);
+/// What each unanswered proposal adds to the time until the next. A latency of 130 ms gives 20 ms.
+const INTERVAL_PER_PROPOSAL: Duration = Duration::from_millis(3);
 /// A larger request is worth its own call.
 const MAX_MERGED_CHANGE_COUNT: usize = 16;
 
@@ -24,9 +24,20 @@ type CommitResult = Result<Option<Arc<Batch>>, StoreError>;
 #[derive(Default)]
 pub(super) struct RequestGroup {
     next_send_time: Option<Instant>,
+    /// Each unanswered proposal holds a clone.
+    proposal_token: Arc<()>,
     proposal: Proposal,
     /// A dropped sender tells its request to commit alone.
     replies: Vec<oneshot::Sender<CommitResult>>,
+}
+
+impl RequestGroup {
+    /// Returns the token of a proposal that is sent now.
+    fn record_proposal(&mut self) -> Arc<()> {
+        let count = Arc::strong_count(&self.proposal_token) as u32;
+        self.next_send_time = Some(Instant::now() + INTERVAL_PER_PROPOSAL * count);
+        self.proposal_token.clone()
+    }
 }
 
 impl CatalogClient {
@@ -36,29 +47,31 @@ impl CatalogClient {
         group: &Arc<Mutex<RequestGroup>>,
         proposal: &Proposal,
     ) -> CommitResult {
-        if let Some(receiver) = self.join_group(group, proposal)
-            && let Ok(result) = receiver.await
-        {
-            return result;
-        }
+        let _token = match self.join_group(group, proposal) {
+            Ok(receiver) => match receiver.await {
+                Ok(result) => return result,
+                Err(_) => None,
+            },
+            Err(token) => token,
+        };
         self.commit_proposal(proposal).await
     }
 
+    /// Fails, with its token if it counts, if `proposal` is to be sent alone.
     fn join_group(
         &self,
         shared: &Arc<Mutex<RequestGroup>>,
         proposal: &Proposal,
-    ) -> Option<oneshot::Receiver<CommitResult>> {
+    ) -> Result<oneshot::Receiver<CommitResult>, Option<Arc<()>>> {
         if !matches!(self.source, Source::Nodes(_))
             || proposal.get_change_count() > MAX_MERGED_CHANGE_COUNT
         {
-            return None;
+            return Err(None);
         }
         let (mut group, now) = (shared.lock().expect("no holder panics"), Instant::now());
         if group.replies.is_empty() {
             let Some(send_time) = group.next_send_time.filter(|&time| time > now) else {
-                group.next_send_time = Some(now + MERGE_INTERVAL);
-                return None;
+                return Err(Some(group.record_proposal()));
             };
             tokio::spawn(self.clone().commit_group(shared.clone(), send_time));
         }
@@ -66,24 +79,28 @@ impl CatalogClient {
         group.proposal.creations.extend(&proposal.creations);
         group.proposal.changes.extend_from_slice(&proposal.changes);
         group.replies.push(reply);
-        Some(receiver)
+        Ok(receiver)
     }
 
     async fn commit_group(self, shared: Arc<Mutex<RequestGroup>>, send_time: Instant) {
         sleep_until(send_time).await;
-        let next_group = RequestGroup {
-            next_send_time: Some(Instant::now() + MERGE_INTERVAL),
-            ..RequestGroup::default()
+        let (proposal, replies, _token) = {
+            let mut group = shared.lock().expect("no holder panics");
+            let proposal = std::mem::take(&mut group.proposal);
+            (
+                proposal,
+                std::mem::take(&mut group.replies),
+                group.record_proposal(),
+            )
         };
-        let group = std::mem::replace(&mut *shared.lock().expect("no holder panics"), next_group);
-        let result = match self.commit_proposal(&group.proposal).await {
+        let result = match self.commit_proposal(&proposal).await {
             Ok(batch) => Ok(batch),
             // The proposal may be applied, so no request may repeat it under another id.
             Err(StoreError::CatalogUnavailable(cause)) => Err(cause),
             // One invalid request must not fail the others.
             Err(_) => return,
         };
-        for reply in group.replies {
+        for reply in replies {
             _ = reply.send(result.clone().map_err(StoreError::CatalogUnavailable));
         }
     }

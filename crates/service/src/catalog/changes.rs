@@ -1,8 +1,10 @@
 //! Commits the changes that other processes send.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 use walbroker_catalog::Proposal;
 use walbroker_core::FormatLevel;
@@ -14,6 +16,9 @@ use super::{CatalogService, ResponseStream};
 
 /// The limit on the changes that wait at one node.
 pub(super) const MAX_PROPOSAL_COUNT: usize = 16_384;
+const MIN_PENDING_INTERVAL: Duration = Duration::from_millis(500);
+/// A committer that loses every race must not hold its callers for good.
+const MAX_PENDING_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum ChangeRoute {
@@ -30,6 +35,7 @@ impl CatalogService {
         &self,
         request: ChangeCatalogRequest,
         route: ChangeRoute,
+        accepts_pending: bool,
     ) -> Result<ResponseStream<ChangeCatalogResponse>, Status> {
         self.check_origin(&request.cluster, "")?;
         if let ChangeRoute::Local(max_level) = route {
@@ -58,10 +64,33 @@ impl CatalogService {
                 route,
             ))
         };
-        let parts = stream::once(result)
-            .map_ok(|response| stream::iter(split_change_response(response).map(Ok)));
+        let end_time = accepts_pending.then(|| Instant::now() + MAX_PENDING_DURATION);
+        let state = Some((result.boxed(), self.follower.clone()));
+        let responses = stream::unfold(state, move |state| async move {
+            let (mut result, follower) = state?;
+            tokio::select! {
+                response = &mut result => Some((response, None)),
+                () = wait_for_progress(&follower), if end_time > Some(Instant::now()) => {
+                    let response = ChangeCatalogResponse {
+                        is_pending: true,
+                        ..ChangeCatalogResponse::default()
+                    };
+                    Some((Ok(response), Some((result, follower))))
+                }
+            }
+        });
+        let parts =
+            responses.map_ok(|response| stream::iter(split_change_response(response).map(Ok)));
         Ok(parts.try_flatten().boxed())
     }
+}
+
+/// Completes once the catalog has advanced, while this node's own commits work. Another committer
+/// would then be no faster, and the two would plan the same batches and discard half of them.
+async fn wait_for_progress(follower: &CatalogFollower) {
+    let mut heads = follower.subscribe_to_head();
+    sleep(MIN_PENDING_INTERVAL).await;
+    while heads.changed().await.is_ok() && !follower.get_health().accepts_proposals {}
 }
 
 async fn commit_proposal(

@@ -146,7 +146,7 @@ impl Catalog for CatalogService {
         &self,
         request: Request<ChangeCatalogRequest>,
     ) -> Result<Response<Self::ChangeCatalogStream>, Status> {
-        self.start_change(request.into_inner(), ChangeRoute::Public)
+        self.start_change(request.into_inner(), ChangeRoute::Public, false)
             .map(Response::new)
     }
 }
@@ -194,6 +194,7 @@ impl CatalogRelay for CatalogService {
             change,
             store,
             max_format_level,
+            accepts_pending,
         } = request.into_inner();
         let max_level = FormatLevel::from_message(max_format_level);
         self.check_origin("", &store)?;
@@ -202,7 +203,7 @@ impl CatalogRelay for CatalogService {
         } else {
             ChangeRoute::Local(max_level)
         };
-        self.start_change(change.unwrap_or_default(), route)
+        self.start_change(change.unwrap_or_default(), route, accepts_pending)
             .map(Response::new)
     }
 }

@@ -1,6 +1,7 @@
 //! The nodes delete the catalog's first epoch by themselves, while other processes are stopped or paused.
 
-use std::io::ErrorKind;
+use std::fs::File;
+use std::io::Write;
 
 use walbroker_catalog::Catalog;
 use walbroker_catalog::chain::{EPOCH_VERSION_COUNT, Epoch};
@@ -16,19 +17,19 @@ const PAUSED_SERVER: NodeName = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID
 /// The snapshot of this version starts the deletion.
 const TRIGGER_VERSION: u64 = 9 * EPOCH_VERSION_COUNT;
 
-/// Extends the chain with empty batches up to `version`. Commits would sync each of them.
+/// Extends the chain with empty batches up to `version`, beside paused nodes. Commits would sync each
+/// batch. No process reads the retained epochs below the snapshot, so their 131,000 files are omitted.
 fn extend_chain(store: &Path, mut catalog: Catalog, version: u64) -> Catalog {
-    let staging_path = store.join("staged-batch");
     while catalog.get_version().0 < version {
         let mut batch = catalog.plan_batch([]).unwrap();
         batch.id = Some(rand::random::<u128>().into());
         let path = store.join(format_batch_key(batch.version));
-        std::fs::write(&staging_path, encode_batch(&batch)).unwrap();
-        let (cwd, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::NOREPLACE);
-        if let Err(error) = rustix::fs::renameat_with(cwd, &staging_path, cwd, &path, flags) {
-            // A node has committed this version.
-            assert_eq!(error.kind(), ErrorKind::AlreadyExists);
-            batch = decode_batch("batch", &std::fs::read(path).unwrap()).unwrap();
+        if batch.version.0 < EPOCH_VERSION_COUNT || batch.version.0 == version {
+            match File::create_new(&path) {
+                Ok(mut file) => file.write_all(&encode_batch(&batch)).unwrap(),
+                // A node has committed this version.
+                Err(_) => batch = decode_batch("batch", &std::fs::read(path).unwrap()).unwrap(),
+            }
         }
         catalog.apply_batches(&[batch]).unwrap();
     }
@@ -77,7 +78,7 @@ async fn absent_processes_and_a_backup_survive_the_deletion_of_old_batches() {
     })
     .await;
     let store = PathBuf::from(cluster.get_store_settings().store.unwrap());
-    let (client, [committer, _, absent]) = (cluster.connect_client().await, LOG_NODES);
+    let (client, [committer, peer, absent]) = (cluster.connect_client().await, LOG_NODES);
     let mut logs = vec![Log::create(&client).await, Log::create(&client).await];
     extend_logs(&client, &mut logs, 1).await;
     for log in &logs {
@@ -93,11 +94,17 @@ async fn absent_processes_and_a_backup_survive_the_deletion_of_old_batches() {
     let catalog_client = client.get_catalog_client();
     catalog_client.delete_timelines(&[deleted]).await.unwrap();
     logs.push(Log::create(&client).await);
+    for name in [committer, peer, PAGE_SERVER] {
+        cluster.get_node_mut(name).pause_process().unwrap();
+    }
     let (path, catalog) = (store.clone(), Catalog::clone(&old_catalog));
     let extension = move || extend_chain(&path, catalog, TRIGGER_VERSION - 16);
     let catalog = tokio::task::spawn_blocking(extension).await.unwrap();
     let remote = RemoteStore::open(&cluster.get_store_settings()).unwrap();
     remote.write_snapshot(&catalog).await.unwrap();
+    for name in [committer, peer, PAGE_SERVER] {
+        cluster.get_node_mut(name).resume_process().unwrap();
+    }
     wait_until("the client has the extended chain", async || {
         catalog_client.get_catalog().get_version().0 >= TRIGGER_VERSION - 16
     })
