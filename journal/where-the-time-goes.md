@@ -74,7 +74,7 @@ The fleet did not carry the whole load, so the table has three rows for each pha
 A page server's main thread had 40 / 12 / 0 / 30 / 18 at a third of the load, 49 / 11 / 0 / 9 / 32 at the return, and 53 / 11 / 0 / 7 / 30 at the whole load. The broker took 1.0 to 1.4 cores and 870 MiB.
 With 19.7 million timelines a log node had 1.6 GiB, and a page server 4.3 to 5.4 GiB.
 
-An append *fails* when its writer's buffer is full. At the whole load 5,657 reads timed out too. No read was wrong, and afterwards every active timeline reopened with all its acknowledged records.
+An append *fails* when its writer's buffer is full. At the whole load 5,657 reads in these windows timed out too. No read was wrong, and afterwards every active timeline reopened with all its acknowledged records.
 Only 210,000 of the sleeping timelines were woken, at the region's rate, because the shares had not been created whole.
 
 ### Pushing further
@@ -103,4 +103,26 @@ These ran in turn with 4.6 million timelines and a third of the appends. Their p
    machine lost 4.6 of 8 cores, and log reads failed in the whole fleet.
 7. **Checkpoints are larger than the log:** 690 MB/s of PUTs for 500 MB/s.
 
-My wrong guess was that creation would scale with the clients, since their requests share commits. The time spent on that and on the offline creation was a third of the run's cost.
+My wrong guess was that creation would scale with the clients, since their requests share commits. The time spent on that and on the offline creation was two fifths of the run's cost.
+
+## Eleven minutes on nine log nodes, at `b0e24406`
+
+Three shares at the whole rate, on nine log nodes and six page servers with 8 cores each. With 4 cores, an earlier attempt had failed 10% of its appends within a minute, because two
+log nodes and a generator got half of their processor time. Here one log node lost 3 to 4 cores throughout, and three others 2 for a minute or more. A bare round trip from a generator took 8 to 13 ms at the median and
+60 to 210 at p99, and a bare sync 0.5 to 0.8 and 8 to 16 ms. One log node and one page server were restarted with jemalloc at 160 s.
+
+| Seconds | Commit p50, ms | Failed appends | Log node: merges' cores; MB/s written and read, for 50 appended | Page server: cores of the main thread and of the store threads | Checkpoint PUTs, MB/s |
+|---|---|---|---|---|---|
+| 15 to 35 | 23 | 0 | 0.02; 104 and 33 | | 80 |
+| 200 to 260 | 20 to 29 | 0 | 0.16; 135 and 91 | 0.50 and 0.28 | 178 |
+| 300 to 360 | 25 to 39 | 0.6% | 0.27; 161 and 120 | 0.54 and 0.32 | 177 |
+| 400 to 460 | 76 to 819 | 12% | 0.25; 131 and 162 | 0.67 and 1.17 | 369 |
+| 500 to 560 | 68 to 2,327 | 48% | 0.21; 104 and 100 | 0.66 and 0.81 | 255 |
+| 601 to 621 | 39 | 9% | 0.18; 137 and 131 | 0.79 and 1.09 | 381 |
+
+**The answer to the first question is no, on these machines.** The stall's p99 was 117 ms in the first minute, 2.4 s before the zone's loss at 623 s, and 4.6 s in it. The fleet had aged into overload, in three steps that no
+run of 100 s reaches. The run does not separate them from the slow machines.
+
+1. The log's merges grow with the retained bytes.
+2. At about 365 s, the page servers' store threads quadruple their work, all at once. That fits the first large compaction of every shard. The slowest server then lost its shards.
+3. At about 400 s the disks reach half of their budget, and offload incomplete segments: 131 MB/s of PUTs, and 164 MB/s of GETs of them.
