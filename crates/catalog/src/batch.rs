@@ -198,7 +198,14 @@ impl Catalog {
 
     /// Applies consecutive batches. After an error the catalog is unchanged.
     pub fn apply_batches(&mut self, batches: &[Batch]) -> Result<(), BatchError> {
-        let mut next = self.clone();
+        *self = self.clone().into_applied(batches)?;
+        Ok(())
+    }
+
+    /// Like [`Self::apply_batches`]. It copies no node of a tree that this catalog alone holds.
+    pub fn into_applied(self, batches: &[Batch]) -> Result<Self, BatchError> {
+        let previous = matches!(self.scope, CatalogScope::Node(_)).then(|| self.clone());
+        let mut next = self;
         // The final shard owners decide the scope, so they precede the timelines of every batch.
         for batch in batches {
             next.get_position().check_continuity(batch)?;
@@ -221,7 +228,9 @@ impl Catalog {
                 next.followers = Arc::new(followers.clone());
             }
         }
-        next.follow_shard_moves(self)?;
+        if let Some(previous) = &previous {
+            next.follow_shard_moves(previous)?;
+        }
         for batch in batches {
             next.note_unrecorded_consumers(batch);
             match next.scope {
@@ -241,8 +250,7 @@ impl Catalog {
                 next.apply_archival(archival);
             }
         }
-        *self = next;
-        Ok(())
+        Ok(next)
     }
 
     /// Removes the timelines of the shards that the scope's node has lost since `previous`.

@@ -8,12 +8,8 @@ use super::placement::Placement;
 use super::{Catalog, CatalogError, Proposal, TimelineRequest, TimelineSpec};
 
 impl Proposal {
-    /// Returns whether it has only creations, and no earlier change can conflict with it.
     pub(super) fn has_only_creations(&self) -> bool {
-        let is_postgres = |request: &TimelineRequest| request.id.has_postgres_format();
-        !(self.is_conditional || self.creations.is_empty())
-            && self.changes.is_empty()
-            && !self.creations.iter().any(is_postgres)
+        !(self.is_conditional || self.creations.is_empty()) && self.changes.is_empty()
     }
 }
 
@@ -77,6 +73,35 @@ mod tests {
     use super::*;
     use crate::testing::build_catalog;
     use crate::{Change, Decision};
+
+    #[test]
+    fn creations_in_one_postgres_lineage_conflict() {
+        let catalog = build_catalog(3, 3, 1, 1);
+        let first = TimelineId {
+            high: 1 << 62,
+            low: 1 << 32,
+        };
+        let proposals = [1, 2].map(|number| Proposal {
+            id: number.into(),
+            base_version: catalog.get_version(),
+            creations: vec![TimelineRequest::new(first.with_postgres_timeline(number))],
+            ..Proposal::default()
+        });
+        let (batch, decisions) = catalog.plan_group(&proposals.each_ref(), &[]);
+        assert_eq!(
+            decisions,
+            [Decision::Applied(batch.version), Decision::Conflict]
+        );
+        assert_eq!(batch.rejected_request_ids, [2]);
+        let (mut batch, _) = catalog.plan_group(&[&proposals[0]], &[]);
+        batch.id = Some(1.into());
+        let history = [batch];
+        let catalog = catalog.into_applied(&history).unwrap();
+        assert_eq!(
+            catalog.plan_group(&[&proposals[1]], &history).1,
+            [Decision::Conflict]
+        );
+    }
 
     #[test]
     fn each_proposal_is_applied_whole_or_refused_and_the_batch_equals_that_of_single_changes() {

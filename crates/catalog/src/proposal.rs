@@ -91,13 +91,13 @@ struct Footprint {
 }
 
 impl Footprint {
+    /// Without `needs_timelines`, it adds only PostgreSQL lineages, with which a creation can conflict.
     fn add_batch(&mut self, batch: &Batch, needs_timelines: bool) {
         let version = batch.version;
         self.nodes
             .extend(batch.nodes.iter().map(|node| (node.id, version)));
-        if needs_timelines {
-            (self.timelines).extend(iter_timelines(batch).map(|timeline| (timeline, version)));
-        }
+        let ids = iter_ids(batch).filter(|id| needs_timelines || id.has_postgres_format());
+        (self.timelines).extend(ids.map(|id| (to_conflict_key(id), version)));
         self.applied_ids
             .extend(batch.request_ids.iter().map(|&id| (id, version)));
         self.rejected_ids
@@ -115,21 +115,24 @@ impl Footprint {
     /// Returns whether an entry of `batch` has changed after `base_version`.
     fn overlaps_batch(&self, batch: &Batch, base_version: CatalogVersion) -> bool {
         let nodes = batch.nodes.iter().map(|node| self.nodes.get(&node.id));
-        let timelines = iter_timelines(batch).map(|timeline| self.timelines.get(&timeline));
+        let timelines = iter_ids(batch).map(|id| self.timelines.get(&to_conflict_key(id)));
         nodes
             .chain(timelines)
             .any(|version| version > Some(&base_version))
     }
 }
 
-/// The timelines of a lineage constrain each other, so one id represents all of them.
-fn iter_timelines(batch: &Batch) -> impl Iterator<Item = TimelineId> {
+fn iter_ids(batch: &Batch) -> impl Iterator<Item = TimelineId> {
     let changed = batch.timelines.iter().map(|spec| spec.id);
-    let timelines = changed.chain(batch.removed_timelines.iter().copied());
-    timelines.map(|timeline| match timeline.has_postgres_format() {
+    changed.chain(batch.removed_timelines.iter().copied())
+}
+
+/// The timelines of a lineage constrain each other, so one id represents all of them.
+fn to_conflict_key(timeline: TimelineId) -> TimelineId {
+    match timeline.has_postgres_format() {
         true => timeline.with_postgres_timeline(0),
         false => timeline,
-    })
+    }
 }
 
 /// The next batch, while proposals are added to it.
@@ -255,16 +258,28 @@ impl Group {
         if let Some(decision) = self.find_early_decision(proposal) {
             return decision;
         }
-        // The copy of a refused proposal gets the refusal again, while its cause lasts.
-        let is_rejected = self.is_rejected(proposal);
-        match planner.add_requests(&proposal.creations, is_rejected) {
-            Ok(()) if is_rejected => Decision::Conflict,
-            Ok(()) => self.record_application(proposal),
-            Err(error) => {
-                self.record_rejection(proposal);
-                Decision::Refused(error)
+        let ids = proposal.creations.iter().map(|request| request.id);
+        let lineages = Vec::from_iter(
+            ids.filter(|id| id.has_postgres_format())
+                .map(to_conflict_key),
+        );
+        let has_changed = |lineage| {
+            let version = self.footprint.timelines.get(lineage).copied();
+            version.max(Some(self.incomplete_version)) > Some(proposal.base_version)
+        };
+        let has_conflict = self.is_rejected(proposal) || lineages.iter().any(has_changed);
+        // A refusal precedes a conflict, so the copy of a refused proposal gets the refusal again.
+        let rejection = match planner.add_requests(&proposal.creations, has_conflict) {
+            Ok(()) if has_conflict => Decision::Conflict,
+            Ok(()) => {
+                let version = self.catalog.version.next();
+                (self.footprint.timelines).extend(lineages.into_iter().map(|id| (id, version)));
+                return self.record_application(proposal);
             }
-        }
+            Err(error) => Decision::Refused(error),
+        };
+        self.record_rejection(proposal);
+        rejection
     }
 
     fn add_proposal(&mut self, proposal: &Proposal, specs: Vec<TimelineSpec>) -> Decision {
@@ -311,8 +326,7 @@ impl Group {
         let may_have_changed =
             |id: TimelineId| id.has_postgres_format() || self.catalog.get_timeline(id).is_some();
         self.footprint.overlaps_batch(effect, base_version)
-            || base_version < self.incomplete_version
-                && iter_timelines(effect).any(may_have_changed)
+            || base_version < self.incomplete_version && iter_ids(effect).any(may_have_changed)
     }
 
     fn apply_proposal(

@@ -6,12 +6,11 @@ use itertools::Itertools;
 use walbroker_core::TimelineId;
 
 use super::leaf::Leaf;
-use super::{MAX_LEAF_ROWS, TimelineTable};
+use super::{MAX_LEAF_ROWS, PREFETCH_DISTANCE, TimelineTable};
 use crate::TimelineSpec;
 
 /// One search takes about as long as walking past this many leaves.
 const LEAVES_PER_SEARCH: usize = 64;
-const PREFETCH_DISTANCE: usize = 4;
 
 /// Calls `visit_leaf` for each leaf to which some of the ascending `items` belong.
 fn visit_leaves<T>(

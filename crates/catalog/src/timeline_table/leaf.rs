@@ -303,6 +303,34 @@ impl Leaf {
         })
     }
 
+    /// Returns the rows of both leaves without those that they share at the start and at the end.
+    pub(super) fn find_changed_rows(&self, other: &Self) -> [std::ops::Range<usize>; 2] {
+        let row_bytes = self.layout.get_row_bytes();
+        let count = self.get_row_count().min(other.get_row_count());
+        let count = count * usize::from(self.layout == other.layout);
+        // A few long comparisons are faster than one for each row.
+        let find_count = |max_count, is_equal: &dyn Fn(usize, usize) -> bool| {
+            let (mut low, mut high): (usize, usize) = (0, max_count);
+            while low < high {
+                let middle = low.midpoint(high) + 1;
+                match is_equal(low * row_bytes, middle * row_bytes) {
+                    true => low = middle,
+                    false => high = middle - 1,
+                }
+            }
+            low
+        };
+        let prefix_count = find_count(count, &|start, end| {
+            self.rows[start..end] == other.rows[start..end]
+        });
+        let suffix_count = find_count(count - prefix_count, &|start, end| {
+            let [own, others] = [&self.rows, &other.rows];
+            own[own.len() - end..own.len() - start]
+                == others[others.len() - end..others.len() - start]
+        });
+        [self, other].map(|leaf| prefix_count..leaf.get_row_count() - suffix_count)
+    }
+
     pub(super) fn prefetch_rows(&self) {
         prefetch_object(&*self.rows);
     }

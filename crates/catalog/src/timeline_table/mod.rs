@@ -26,6 +26,8 @@ use crate::TimelineSpec;
 const MAX_LEAF_ROWS: usize = 64;
 /// Leaves room, so that the first creations after a start split no leaf.
 const INITIAL_LEAF_ROWS: usize = 48;
+/// A walk over many leaves loads this many ahead.
+const PREFETCH_DISTANCE: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TimelineTable {
@@ -102,18 +104,29 @@ impl TimelineTable {
         previous: &'a Self,
     ) -> impl Iterator<Item = EitherOrBoth<TimelineSpec>> {
         let (mut old_leaves, mut new_leaves) = (Vec::new(), Vec::new());
+        let mut pair_indexes = Vec::new();
         for item in previous.leaves.diff(&self.leaves) {
             match item {
-                DiffItem::Remove(_, leaf) => old_leaves.push(leaf),
-                DiffItem::Add(_, leaf) => new_leaves.push(leaf),
+                DiffItem::Remove(_, leaf) => old_leaves.push((leaf, 0..leaf.get_row_count())),
+                DiffItem::Add(_, leaf) => new_leaves.push((leaf, 0..leaf.get_row_count())),
                 DiffItem::Update { old, new } => {
-                    old_leaves.push(old.1);
-                    new_leaves.push(new.1);
+                    pair_indexes.push((old_leaves.len(), new_leaves.len()));
+                    old_leaves.push((old.1, 0..0));
+                    new_leaves.push((new.1, 0..0));
                 }
             }
         }
-        let [old_rows, new_rows] =
-            [old_leaves, new_leaves].map(|leaves| leaves.into_iter().flat_map(Leaf::iter_rows));
+        for (index, &(old, new)) in pair_indexes.iter().enumerate() {
+            if let Some(&(old, new)) = pair_indexes.get(index + PREFETCH_DISTANCE) {
+                old_leaves[old].0.prefetch_rows();
+                new_leaves[new].0.prefetch_rows();
+            }
+            let (old, new) = (&mut old_leaves[old], &mut new_leaves[new]);
+            [old.1, new.1] = old.0.find_changed_rows(new.0);
+        }
+        let [old_rows, new_rows] = [old_leaves, new_leaves].map(|leaves| {
+            (leaves.into_iter()).flat_map(|(leaf, range)| range.map(|index| leaf.get_row(index)))
+        });
         old_rows
             .merge_join_by(new_rows, |old, new| old.get_id().cmp(&new.get_id()))
             .filter(|rows| !matches!(rows, EitherOrBoth::Both(old, new) if old == new))

@@ -75,7 +75,9 @@ pub(super) fn read_cache(path: &Path, file: &File) -> Result<(Catalog, CacheSize
                         ));
                     }
                     Record::Part(part) => catalog.add_part(part)?,
-                    Record::Batch(batch) if has_header => catalog.apply_batches(&[*batch])?,
+                    Record::Batch(batch) if has_header => {
+                        catalog = std::mem::take(&mut catalog).into_applied(&[*batch])?
+                    }
                     Record::Batch(header) => {
                         catalog.apply_header(*header)?;
                         has_header = true;

@@ -513,15 +513,14 @@ pub(super) fn ignore_transient_error<T>(
 }
 
 pub(super) async fn apply_batches(
-    mut catalog: Catalog,
+    catalog: Catalog,
     batches: Vec<Batch>,
 ) -> Result<Catalog, BatchError> {
-    run_blocking(move || apply_in_turn(&mut catalog, &batches).map(|()| catalog)).await
+    run_blocking(move || apply_in_turn(catalog, &batches)).await
 }
 
-/// One call of [`Catalog::apply_batches`] would keep the first version in memory until the last exists.
-pub(super) fn apply_in_turn(catalog: &mut Catalog, batches: &[Batch]) -> Result<(), BatchError> {
-    (batches.chunks(1)).try_for_each(|batch| catalog.apply_batches(batch))
+pub(super) fn apply_in_turn(catalog: Catalog, batches: &[Batch]) -> Result<Catalog, BatchError> {
+    batches.chunks(1).try_fold(catalog, Catalog::into_applied)
 }
 
 async fn decode_stored_batch(key: String, encoded: Bytes) -> Result<StoredBatch, StoreError> {

@@ -344,7 +344,7 @@ async fn assemble_catalog(
         while let Some(content) = receiver.blocking_recv() {
             match content {
                 Content::Part(part) => catalog.add_part(part)?,
-                Content::Pack(batches) => apply_in_turn(&mut catalog, &batches)?,
+                Content::Pack(batches) => catalog = apply_in_turn(catalog, &batches)?,
             }
         }
         Ok(catalog)
