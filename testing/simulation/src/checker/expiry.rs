@@ -8,6 +8,8 @@ use walbroker_core::{Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_log_node_core::Action;
 
 use crate::branches::find_segment_key;
+use crate::partials::Procedure;
+use crate::process::Input;
 use crate::store::StoreRequest;
 use crate::timeline::round_to_segment;
 use crate::world::{Event, World};
@@ -54,13 +56,17 @@ impl World {
         time.filter(|_| self.store.segments.contains_key(&(timeline, index)))
     }
 
-    /// Returns whether a PUT of a segment or partial segment is in flight. It stands in for the knowledge
-    /// of its sender, and for the last sweep, which no run is long enough to reach.
+    /// Returns whether a PUT of a segment or partial segment is in flight, or follows a read that is. It
+    /// stands in for the knowledge of its sender, and for the last sweep, which no run is long enough to reach.
     pub(crate) fn has_pending_upload(&self, timeline: TimelineId) -> bool {
-        use StoreRequest::{CompareSegment, PutPartial, PutSegment};
+        use StoreRequest::{CompareSegment, PutPartial, PutSegment, ReadPartials};
         self.events.values().any(|event| match &**event {
             Event::Store(PutSegment(id, ..) | CompareSegment(id, ..), _) => *id == timeline,
             Event::Store(PutPartial(task, _), _) => task.timeline == timeline,
+            Event::Store(ReadPartials(task, _), _)
+            | Event::Input(_, Input::StoreReply(ReadPartials(task, _), _)) => {
+                task.timeline == timeline && matches!(task.procedure, Procedure::Archive(..))
+            }
             _ => false,
         })
     }
