@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use walbroker_catalog::testing::{build_catalog, create_branch, create_timelines};
-use walbroker_catalog::{Catalog, Change, Expiry, Fork, TimelineRequest};
+use walbroker_catalog::testing::{build_catalog, create_branch};
+use walbroker_catalog::{Catalog, Change, Expiry, Fork};
 use walbroker_core::protocol::Refusal;
 use walbroker_core::storage::StoredTimeline;
 use walbroker_core::{Lsn, SegmentIndex, Term, TermHistory};
 
-use super::fixture::{self, NODES, TIMELINE};
+use super::fixture::TIMELINE;
 use super::tail_conversion::{build_empty_metadata, start_node};
 use crate::replica::Replica;
 use crate::*;
@@ -42,22 +42,25 @@ fn expired_segments_count_as_uploaded() {
 
 #[test]
 fn fork_is_no_expiry_under_a_catalog_that_predates_the_branch() {
-    let (mut catalog, parent) = (build_catalog(3, 3, 1, 0), 2.into());
-    create_timelines(&mut catalog, &[TimelineRequest::new(parent)]).unwrap();
+    let (mut catalog, branch) = (build_catalog(3, 3, 1, 1), 2.into());
     let fork = Fork {
-        timeline: TIMELINE,
-        parent,
+        timeline: branch,
+        parent: TIMELINE,
         lsn: Lsn(100),
         unix_millis: 0,
     };
     create_branch(&mut catalog, fork).unwrap();
-    let mut node = fixture::start_node(Instant::ZERO, &mut catalog, NODES[0]);
+    let mut node = start_node(Vec::new());
+    node.handle_catalog(Instant::ZERO, &catalog);
     node.context.holds.catalog = Catalog::default();
-    let mut result = Ok(());
-    node.update_replica(TIMELINE, |replica, context| {
+    let mut result = None;
+    node.update_replica(branch, |replica, context| {
         replica.admit_upload(context);
-        result = replica.check_unexpired(context, Lsn(0));
+        result = replica.check_unexpired(context, Lsn(0)).err();
     });
-    assert!(matches!(result, Err(Refusal::Unavailable(_))), "{result:?}");
-    assert_eq!(node.find_progress(TIMELINE).unwrap().uploaded_lsn, Lsn(0));
+    assert!(
+        matches!(result, Some(Refusal::Unavailable(_))),
+        "{result:?}"
+    );
+    assert_eq!(node.find_progress(branch).unwrap().uploaded_lsn, Lsn(0));
 }
