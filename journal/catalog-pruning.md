@@ -47,7 +47,24 @@ the announced id covered the earlier batches of the same read, although nothing 
 
 The whole chain used to replace any damaged snapshot, and any that was deleted while a backup copied the bucket. The first snapshot of each open epoch now stays for that.
 
+## In real processes
+
+`store_history::pruning` extends a running cluster's chain to the trigger. One log node is dead and one page server paused throughout, the committer is killed once the epoch is closed, a deleted key is created
+again, and a backup from the middle of the deletion is recovered. It passed on the unchanged code. The first version wrote all 147,456 files, and took 79 s on tmpfs and over five minutes on a busy disk, so it
+now omits the retained epochs. Writing it and simulating the fixes showed three faults:
+
+| Fault | Change |
+|---|---|
+| A node that was away for just under eight epochs read every batch: ten minutes by calculation, against seconds for one that was away longer | Beyond 4,096 versions it loads the snapshot |
+| A node applied that snapshot without a cross-check | The snapshot is pending, like folded batches |
+| A confirmation counted the 404 of a deleted batch, then received later batches from a peer, and needed only one false 404 (seed 347, once the draws had shifted) | Every counted 404 is followed by a check of its epoch |
+
+I took the reset of that count at a snapshot for redundant after the third fix. One seed of 12,000 showed that it is not. With both, 20,000 seeds passed.
+
 ## Not done
+
+The recovery of a backup pads the chain to the lost version, with a GET and a PUT for each. A day of changes at ten versions a second would take 18 hours, by calculation. Writing the padding in parallel can leave
+a batch with the wrong predecessor if another process commits meanwhile, and a jump needs every reader to accept a gap.
 
 A starting node with an empty disk reads the chain to learn whether an old registration of its own was refused. If those batches are gone, it assumes that it was granted,
 and refuses to start without `--replace-generation`.

@@ -45,7 +45,7 @@ With real processes and 20 million timelines of stopped nodes:
 | `timeline list --limit 500000` | Failed | 3.8 s in 67 MiB, so pages went from 50,000 to 25,000 |
 
 Two nodes that had been stopped during the creation then peaked at 5 GiB: a node holds every batch until a peer verifies the last one. It now folds all but the latest into an unverified catalog,
-which only the simulation has checked. Two committers peaked at 3.1 GiB in the same run, probably because a client of the lagging node sent an old `base_version`, and they read every batch since. That is open.
+which only the simulation has checked. Two committers peaked at 3.1 GiB in the same run, probably because a client of the lagging node sent an old `base_version`, and they read every batch since. [large-restarts.md](large-restarts.md) and [creation-latency.md](creation-latency.md) continue this entry.
 
 ## Snapshots
 
