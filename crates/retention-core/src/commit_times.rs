@@ -8,14 +8,11 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use walbroker_core::prefetch::prefetch_address;
 use walbroker_core::progress::CommitSample;
 use walbroker_core::{Lsn, TimelineId};
 
 /// A timeline has one sample per slot. With a tick's delay, an answer lags by under a second.
 const SLOT_MILLIS: u64 = 500;
-/// The samples whose cache misses overlap.
-const PREFETCH_COUNT: usize = 32;
 
 /// One replica's commits in one window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,12 +76,7 @@ impl TimeWindow {
         // A clock that is set back must not date a commit before an earlier one.
         self.period.end = self.period.end.max(unix_millis);
         let slot = self.period.end / SLOT_MILLIS + 1;
-        for (index, sample) in samples.iter().enumerate() {
-            if index % PREFETCH_COUNT == 0 {
-                let later = samples[index..].iter().take(PREFETCH_COUNT);
-                (later.filter_map(|sample| self.series.get(&sample.timeline)))
-                    .for_each(|series| prefetch_address(series.deltas.as_ptr_range().end));
-            }
+        for sample in samples {
             let series = self.series.entry(sample.timeline).or_insert(CommitSeries {
                 previous_lsn: sample.previous_lsn,
                 deltas: Vec::new(),
