@@ -158,7 +158,8 @@ fn merge_all_parts(fixture: &mut Fixture) -> Result<bool, StoreError> {
 
 #[test]
 fn running_store_replaces_a_damaged_part_and_loses_nothing() {
-    for kind in 0..3 {
+    // A merge moves all extents of a timeline, and so completes its entry by itself.
+    for (kind, has_merges) in [(0, false), (0, true), (1, false), (2, true)] {
         let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
         let repairer = fixture.get_store().create_repairer();
         assert_eq!(repairer.take_missing_metadata(100), []);
@@ -167,18 +168,24 @@ fn running_store_replaces_a_damaged_part_and_loses_nothing() {
         while let timelines = repairer.take_missing_metadata(300)
             && !timelines.is_empty()
         {
-            // Random batches, checkpoints and merges overlap the repair.
             fixture.write_random_batch().unwrap();
             fixture.append_bytes(1000..4000, 3);
             fixture.write_checkpoint();
-            fixture.run_compaction_step(Activity::Busy).unwrap();
+            if has_merges {
+                fixture.run_compaction_step(Activity::Busy).unwrap();
+            }
             let operations = Vec::from_iter(timelines.into_iter().filter_map(|timeline| {
                 let metadata = fixture.model.timelines.get(&timeline)?.metadata.clone();
                 Some(WriteOperation::SetMetadata { timeline, metadata })
             }));
             fixture.write_batch(operations);
         }
-        fixture.finish_compaction(Activity::Busy);
+        let has_checkpoint = fixture
+            .get_store()
+            .compactor
+            .lock()
+            .run_step(Activity::Busy);
+        assert!(has_checkpoint.unwrap());
         assert!(fixture.model.timelines.len() > 4900);
         fixture.assert_verified_restart();
         fixture.assert_power_loss_recovery();
