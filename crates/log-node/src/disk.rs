@@ -125,12 +125,12 @@ impl Disk {
     }
 
     /// Starts to write, or returns the write if the caller's thread does it at a lower cost.
-    /// `pause` is the time between two iterations of the caller's loop.
+    /// `pause` is the time between two iterations of the caller's loop, or `None` if it has more work now.
     pub(crate) fn start_write(
         &mut self,
         operations: Vec<WriteOperation>,
         digests: &RunningDigests,
-        pause: Duration,
+        pause: Option<Duration>,
     ) -> Option<InlineWrite> {
         self.last_write_time = Instant::now();
         let sizes = operations.iter().map(|operation| match operation {
@@ -141,7 +141,9 @@ impl Disk {
         let operations = Batch::new(operations);
         digests.push_batch(operations.clone(), byte_count);
         self.is_last_write_small = byte_count <= MAX_INLINE_BYTES;
-        if self.is_last_write_small && self.write_duration <= MAX_INLINE_DURATION.max(pause) {
+        if self.is_last_write_small
+            && pause.is_some_and(|pause| self.write_duration <= MAX_INLINE_DURATION.max(pause))
+        {
             let shared = self.shared.clone();
             return Some(InlineWrite { shared, operations });
         }

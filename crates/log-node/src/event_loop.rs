@@ -356,8 +356,9 @@ impl EventLoop {
         self.health.track_changes(&self.clock, &self.node);
         let write = self.node.poll_write_batch().and_then(|operations| {
             self.health.start_write();
-            self.disk
-                .start_write(operations, &self.digests, self.pacer.get_interval())
+            // A loop that has deferred work must not block in a write.
+            let pause = (self.node.get_resume_delay().is_none()).then(|| self.pacer.get_interval());
+            self.disk.start_write(operations, &self.digests, pause)
         });
         while let Some((session, mut responses)) = self.node.poll_responses() {
             if !self.sessions.send_responses(session.0, &mut responses) {
