@@ -3,6 +3,7 @@
 //! A node declares each setting once, as a field of a [`clap::Args`] struct that flattens
 //! [`NodeSettings`]. [`load_settings`] derives the environment variable and the TOML key from it.
 
+mod allocator;
 pub mod ambiguity;
 mod catalog;
 mod catalog_opener;
@@ -27,6 +28,7 @@ mod settings;
 mod shutdown;
 mod store_guard;
 
+pub use allocator::{CachingAllocator, ThreadCache};
 pub use catalog::add_catalog_services;
 pub use catalog_opener::CatalogOpener;
 pub use context::ServiceContext;
