@@ -114,3 +114,17 @@ Bulk appends took a log node to 350 MiB. glibc raises its mapping threshold to t
 in the arenas of several threads. With fixed thresholds of 4 MiB for mapping and 32 MiB for trimming, set through the environment,
 `bench log --size 1200MiB` peaked at 134, 135 and 131 MiB instead of 216, 194 and 204 MiB, in alternation on a busy machine. Appends per
 core-second were 1,433 to 1,519 against 1,424 to 1,655. Throughput varied too much to compare. Log nodes now set both with `mallopt`.
+
+## Free lists on the log node's event loop
+
+On a fleet of 90 log nodes that had each received 500,000 replicas, `_int_malloc` was 22% and 32% of two nodes, and over half of their loops. On a fresh node it is 3% to 5%.
+Two thirds of its samples walk the sorted lists of free chunks above 1 KiB, which a fragmented arena makes long and cold. No call site dominates: the largest has 0.7%.
+
+| Option | The loop's allocator, as a share of a node of the slice | Kept |
+|---|---|---|
+| glibc | 6.2% to 6.8% | |
+| An arena for receive buffers | 4.6% | No |
+| jemalloc or mimalloc | [2 to 5 points less, and several times the page faults](log-node-capacity.md#each-change). They would replace the allocator of every role | No |
+| **Free lists by size class on that thread, of at most 8 MiB, and emptied every second** | 1.4% in glibc and 1.9% in the lists | Yes |
+
+These are single runs on a busy machine, and the node's total did not change measurably. The gain on a fragmented arena has not been measured.

@@ -18,8 +18,20 @@ for each file. The index also kept a second copy of every replica's metadata.
 The latest entries stay in the manifest's own file until they reach 256 KiB. That gave the format gate for nothing: level 1 is the same code with no
 limit, and a conversion when the file is written. It also spares a small store all parts.
 
-A merge of parts reads only files and takes no lock. The price: the store cannot rewrite a corrupt part from memory, so the node then loses its disk's
-content and is rebuilt. Before, that happened only if the manifest was corrupt at a start. The scrubber reads the parts, so that this is found early.
+A merge of parts reads only files and takes no lock. The scrubber reads the parts too, so that corruption is found while the node runs.
+
+## A corrupt part
+
+At first it emptied the node's disk, because the store keeps no checkpointed metadata.
+
+| Option | Verdict |
+|---|---|
+| Metadata in the store's memory again | Rejected on paper: about 100 bytes for each idle replica. |
+| Two copies of each part, or a parity block | Rejected on paper. The first doubles the manifest's writes, and the second does not survive a lost file. |
+| **The node writes all metadata again** | Chosen. It has every replica or record in memory, and no format changes. |
+
+The store lists its timelines, and the node rewrites 4,096 at each tick without waking any. Each then gets an entry with all its extents, and the first checkpoint after the
+last one drops the parts that existed at the start. A restart within those seconds, or corruption that is first found at a start, still leaves the disk empty.
 
 ## The index
 

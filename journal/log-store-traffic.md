@@ -73,3 +73,21 @@ its object comes from its disk, and both peers compare that with what they recei
 
 Their gain was not isolated in the slice. By construction they end two thirds of the reads of segments, and `only_the_uploader_reads_a_segment_from_its_disk` bounds the rest. The
 thread took 0.02 cores there, and 0.06 with 133,000 active timelines, each of which has about 450 bytes of state once its appends include the start of a segment.
+
+## A larger buffer, and exact reads
+
+A checkpoint costs an extent, an entry and later a merge for each of its timelines. It is now due after 4 KiB for each timeline of the last one, from 32 to 96 MiB.
+Nodes of the reference fleet keep 32 MiB, so only nodes with many active timelines pay the memory. The store's benchmark, side by side on a busy machine:
+
+| | Written | Read | Reads/s | Peak MiB |
+|---|---|---|---|---|
+| 25 s, three runs: before | 2.11 to 2.13 | 0.17 to 0.19 | 285 to 292 | 124 to 153 |
+| After | 2.05 to 2.09 | 0.11 to 0.12 | 93 to 96 | 202 to 221 |
+| 200 s, one run: before | 2.90 | 1.20 | 1,314 | 313 |
+| After | 2.73 | 0.94 | 899 | 404 |
+
+The 64 KiB around each short extent were the reads beyond the system calls: a node uploads a third of the segments, but loaded nearly all of each run. A read of 256 KiB or more now
+loads only its own blocks, eight extents at a time. In the slice, with the larger buffer too, the reading threads took 11 to 14 MB/s from the disk instead of 24 to 31.
+
+**A node that runs for long still writes about 2.7 times its bytes.** The log and the run alone are 2.09, and the quiet timelines' bytes are merged. Not copying a record to a run
+would cost one or two blocks of reads for each record of an upload.
