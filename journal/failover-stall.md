@@ -60,8 +60,28 @@ looks for the announcements themselves.
 The changes were measured together. Their periods in the series differ, so each one's gain can be read there: the worst commit p99 of 100 ms fell from 901 to
 33 ms at the page server's restart, from 39 to 19 ms at the exclusion, and from 62 to 34 ms at the return.
 
+## On an idle machine
+
+One run of each unchanged scenario at `6de3d06a`, which also has the page server's threads and its map of boxed timelines. It had 32 cores and one disk.
+
+| Scenario | Stall p99 / maximum; calm, ms | Commit p99: calm; in faults, ms | Cores of log nodes; page servers | Result |
+|---|---|---|---|---|
+| `region-slice` | 17 / 23; 6.2 | 7.7; 20 | 3.0; 1.9 | Wake-up p99 of 42 ms in the fault. Two other bounds are missed, of which the cores are one. |
+| `region-double` | 354 / 680; 289 | 4,358; 4,882 | 5.1; 3.6 | 535,000 failed appends, 10 late commits, catch-up of 26 s |
+| `rack-loss` | 53 / 89; 14 | 109; 207 | 13.9; 8.0 | No broken promise, two missed bounds |
+| `rolling-restart` | 444 / 618 | 48; 590 | 14.5; 7.9 | No broken promise, four missed bounds |
+| `reboot-beside-dead-rack` | 232 / 717 | 62; 6,849 | 14.6; 6.6 | Passes, with 196 failed appends |
+| `triple-load` | | 24,510 | 14.1; 5.6 | 14 million failed appends, 133,000 late commits, 165,000 source changes |
+
+The slice's stall is 2.8 times its limit. `region-double` has 20 s of normal latency between two collapses, the first of them before the fault, while 23 cores are free. That points to
+the one disk, which must take about 650 MB/s, and which [limits `triple-load`](triple-load.md). I did not measure the disk in either. The generator of the last two was seconds late.
+
+A fifth of the reference fleet on tmpfs, with 18 log nodes and 12 page servers at the same load each, passed `rack-restarts` with a stall of 2.8 / 22 ms. The whole fleet did not run it.
+
 ## What remains
 
-- A page server's loop takes 5 to 17 ms to claim a shard or adopt its checkpoint, and 4 to 8 ms to freeze its changes.
+- On many machines, [a zone's return](where-the-time-goes.md#the-hard-cases) was far worse than its loss. The budgets above bound the catch-up in it, but that run predates them. Page servers
+  still resume and replace their standbys at fixed rates, whatever the load of the sources.
+- A page server's claim of a shard walks all of its positions in the event loop. Claims and adoptions took 5 to 17 ms.
 - A log node's sweep takes up to 8 ms while most replicas have a state transfer due.
 - A writer frees a dead session's queue on its own thread.

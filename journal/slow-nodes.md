@@ -30,6 +30,11 @@ sessions ever further beyond their credit. A timeline with both slow nodes waite
 An omitted replica fetched 32 MiB at once, which took one write of over a second. With 80 ms instead of 60 the last row was 0.55 s. A healthy disk needs about 100 ms to cover
 a round trip, so the limit is now that, and 25 ms within 2 s of an overload.
 
+## Telling a slow node from an overload
+
+The first rule shed whenever at most a third of the sessions were 8 MiB beyond their credit. At the start of a uniform overload, the first few always are. The rule now counts every session
+that has lacked credit in the last 2 s. That is from reading the code.
+
 ## Costs
 
 - The omitted replicas lag for as long as the node is too slow, as they did in its socket. A commit that then needs one waits up to 200 ms, and for its fetch.

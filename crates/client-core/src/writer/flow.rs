@@ -22,6 +22,8 @@ const QUIET_LEAD_COST: u64 = 16 << 10;
 const MIN_SHEDDING_EXCESS_COST: u64 = 8 << 20;
 /// A node that is still slow afterwards delays the timelines that need it once more.
 const SHEDDING_DURATION: Duration = Duration::from_secs(60);
+/// A session counts as loaded for this long after it last lacked credit.
+const LOAD_MEMORY: Duration = Duration::from_secs(2);
 /// The longest that a commit waits for an omitted replica is twice this.
 const SHEDDING_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -43,6 +45,7 @@ struct LinkCredit {
     wait_deadline: Instant,
     /// Until then, only the timelines that need the node send to it.
     shedding_end_time: Instant,
+    load_end_time: Instant,
 }
 
 impl LinkCredit {
@@ -130,6 +133,9 @@ impl FlowControl {
 
     pub(super) fn handle_credit(&mut self, now: Instant, node: NodeId, credit: AppendCredit) {
         self.update_link(node, |link| {
+            if link.find_excess_cost().is_some() {
+                link.load_end_time = now + LOAD_MEMORY;
+            }
             link.wait_deadline = now + Duration::from_millis(credit.wait_millis.into());
             link.consumer_bytes = link.consumer_bytes.max(credit.consumer_bytes);
             link.credit = Some(credit);
@@ -143,7 +149,7 @@ impl FlowControl {
     }
 
     /// Starts to shed the load of the overrun sessions of `membership`, if it has no quorum without them.
-    /// Where over a third of the sessions are overrun, the fleet is overloaded and no node is slow.
+    /// Where over a third of the sessions lack credit at times, the fleet is overloaded and no node is slow.
     pub(super) fn detect_starvation(&mut self, now: Instant, membership: &Membership) {
         let is_usable = |node| self.links.get(&node).is_some_and(|link| !link.is_overrun());
         let is_new = |link: &LinkCredit| link.is_overrun() && now >= link.shedding_end_time;
@@ -153,7 +159,9 @@ impl FlowControl {
         {
             return;
         }
-        let is_slow = |link: &&LinkCredit| link.is_overrun() || now < link.shedding_end_time;
+        let is_slow = |link: &&LinkCredit| {
+            link.is_overrun() || now < link.shedding_end_time.max(link.load_end_time)
+        };
         if 3 * self.links.values().filter(is_slow).count() > self.links.len() {
             return;
         }
@@ -244,5 +252,37 @@ impl FlowControl {
         update(link);
         self.exhausted_count += usize::from(link.is_exhausted());
         link
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overrun_nodes_shed_only_while_most_others_have_had_credit() {
+        let (now, consumer) = (Instant::ZERO, ConsumerSpec::External(NodeId(100)));
+        let build_credit = |limit_cost| AppendCredit {
+            limit_cost,
+            wait_millis: 0,
+            slow_consumers: Vec::new(),
+            consumer_bytes: 0,
+        };
+        for (loaded_count, is_shedding_expected) in [(3, true), (4, false)] {
+            let mut flow = FlowControl::default();
+            for node in (0..9).map(NodeId) {
+                flow.handle_credit(now, node, build_credit(1 << 20));
+                if node.0 < loaded_count {
+                    flow.record_append(node, consumer, if node.0 < 2 { 16 << 20 } else { 1 << 20 });
+                    flow.handle_credit(now, node, build_credit(2 << 20));
+                }
+            }
+            flow.detect_starvation(now, &Membership::new([0, 1, 8].map(NodeId)));
+            let is_shedding = [0, 1, 8].map(|node| flow.is_shedding(now, NodeId(node)));
+            assert_eq!(
+                is_shedding,
+                [is_shedding_expected, is_shedding_expected, false]
+            );
+        }
     }
 }
