@@ -95,3 +95,9 @@ A lone node can still not tell the two stores apart, which the fault model says.
 
 `store adopt --restored --from` retired a store that had the only copy of some segments, and the recovery then called them gone. It now refuses.
 Copying them itself was rejected: the old store may be the damaged one, and the operator's tools copy faster.
+
+## One key for the whole fleet
+
+Each comparison, read and archival read the marker beside its own request. [The region](where-the-time-goes.md) sent 9,100 reads a second of that key, above the 5,500 that S3
+documents for a prefix, and log reads failed everywhere when its store machine slowed down. A cache would have let a step rely on a read from before it began. Instead,
+calls share a read that starts after them, at most every 25 ms: 3,600 a second for 90 nodes. A busy node's requests wait up to 25 ms longer, and an idle one's not at all.

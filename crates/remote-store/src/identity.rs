@@ -17,6 +17,7 @@ use crate::blocking::run_blocking;
 use crate::envelope::Envelope;
 use crate::keys::IDENTITY_PREFIX;
 use crate::retry::retry_corrupt_read;
+use crate::shared_check::SharedCheck;
 use crate::store::ObjectPart;
 use crate::{RemoteStore, StoreError};
 
@@ -138,6 +139,8 @@ pub(crate) struct IdentityState {
     requirement: OnceLock<Option<StoreId>>,
     /// The first identity that has passed. The handle accepts no other.
     accepted: OnceLock<(StoreId, Marker, Fingerprint)>,
+    confirmation: SharedCheck,
+    hedged_confirmation: SharedCheck,
 }
 
 impl RemoteStore {
@@ -223,27 +226,29 @@ impl RemoteStore {
     }
 
     /// Fails if the store's name has begun to lead to another store. It accompanies each request whose
-    /// result permits an irreversible step, and takes one small read.
+    /// result permits an irreversible step. Concurrent calls share one small read.
     pub async fn confirm_identity(&self) -> Result<(), StoreError> {
-        let Some((_, marker, fingerprint)) = self.get_identity_state().accepted.get() else {
+        let state = self.get_identity_state();
+        let Some((_, marker, fingerprint)) = state.accepted.get() else {
             return self.confirm_cluster().await;
         };
-        let hedged_read = async {
-            tokio::time::sleep(HEDGE_DELAY).await;
-            self.read_existing_marker().await
-        };
-        let result = tokio::select! {
-            result = self.read_existing_marker() => result,
-            result = hedged_read => result,
-        };
-        let result = result.and_then(|(stored_marker, stored_fingerprint)| {
+        let check_marker = || async {
+            let (stored_marker, stored_fingerprint) = self.read_existing_marker().await?;
             (stored_marker == *marker && stored_fingerprint.is_same_object(fingerprint))
                 .then_some(())
                 .ok_or_else(|| {
                     let reason = "it is not the store on which this process has started";
                     self.create_identity_error(reason.to_owned())
                 })
-        });
+        };
+        let hedged_check = async {
+            tokio::time::sleep(HEDGE_DELAY).await;
+            state.hedged_confirmation.run_check(check_marker()).await
+        };
+        let result = tokio::select! {
+            result = state.confirmation.run_check(check_marker()) => result,
+            result = hedged_check => result,
+        };
         if let Err(StoreError::WrongIdentity { .. } | StoreError::UnconfirmedAbsence { .. }) =
             result
         {

@@ -70,6 +70,7 @@ cfg_if::cfg_if! {
         mod segment_hasher;
         mod segments;
         mod settings;
+        mod shared_check;
         mod store;
         mod store_times;
         mod suspension;
