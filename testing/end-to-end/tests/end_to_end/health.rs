@@ -338,7 +338,8 @@ async fn replicas_keep_a_segment_whose_unverified_upload_was_damaged() {
     fixture.wait_for_finding(Cause::SegmentMismatch, None).await;
     std::fs::remove_file(&path).unwrap();
     wait_until("the intact segment is stored", async || {
-        std::fs::read(&path).is_ok_and(|data| data == vec![0; SEGMENT_BYTES])
+        let data = std::fs::File::open(&path).and_then(zstd::decode_all);
+        data.is_ok_and(|data| data == vec![0; SEGMENT_BYTES])
     })
     .await;
 }

@@ -407,6 +407,8 @@ async fn only_the_uploader_reads_a_segment_from_its_disk() {
     let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
     let cluster = TestCluster::start(|settings| {
         (settings.store, settings.page_server_count) = (Some(store.get_store_settings("log")), 0);
+        // The bodies of the PUTs must count the bytes that were read for them.
+        (settings.log_node_arguments).push("--skip-segment-compression".into());
     })
     .await;
     let client = cluster.connect_client().await;

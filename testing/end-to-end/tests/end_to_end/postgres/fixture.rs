@@ -367,9 +367,11 @@ impl Fixture {
         for index in indexes.clone() {
             let path = store_directory.join(format_segment_key(self.spec.id, SegmentIndex(index)));
             wait_until("the segment is uploaded", async || path.exists()).await;
-            self.primary
-                .write_file(&format_file_name(index), &fs::read(path).unwrap())
-                .unwrap();
+            let mut content = fs::read(path).unwrap();
+            if (content.len() as u64) < SEGMENT_BYTES {
+                content = zstd::decode_all(&content[..]).unwrap();
+            }
+            (self.primary.write_file(&format_file_name(index), &content)).unwrap();
         }
         // The last record of the last uploaded segment continues in the incomplete one.
         let name = format_file_name(indexes.end);

@@ -137,11 +137,8 @@ async fn first_ingest_after_a_failover_commits_while_catalog_reads_hang() {
     let standby = fixture.start_standby("standby", "").await;
     let timeline = fixture.run_failover(&standby).await;
     // Opening a FIFO without a writer blocks.
-    let version = fixture
-        .client
-        .get_catalog_client()
-        .get_catalog()
-        .get_version();
+    let catalog = fixture.client.get_catalog_client().refresh_catalog().await;
+    let version = catalog.unwrap().get_version();
     let store_directory = fixture.cluster.get_settings().directory.join("store");
     let path = store_directory.join(format_batch_key(CatalogVersion(version.0 + 1)));
     read_output(Command::new("mkfifo").arg(&path))
