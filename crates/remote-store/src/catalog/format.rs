@@ -94,13 +94,18 @@ mod tests {
         create_timelines(&mut catalog, &requests).unwrap();
         let deletion = Change::DeleteTimeline(ids[0].into());
         catalog.apply_changes([deletion]).unwrap();
+        let mut snapshot = catalog.to_snapshot();
+        if format_level == FormatLevel::POSITIONAL {
+            // Only a later level records a deletion as unsettled.
+            snapshot.tables.unsettled_deletions.clear();
+        }
         Batch {
             format_level,
             raises_format_level: format_level > FormatLevel::POSITIONAL,
             id: Some(7.into()),
             predecessor: Some(6.into()),
             rejected_request_ids: vec![5],
-            ..catalog.to_snapshot()
+            ..snapshot
         }
     }
 
