@@ -62,9 +62,61 @@ timelines. The loop is saturated in both builds. In one profile of that state, a
 (`BinaryHeap::pop`, `handle_hedge_timer`, `handle_tick`, `request_resend`), and under 15% receiving and applying. Once delivery is behind, those timers seem to keep
 it behind. What starts it is not known, and may be the synthetic sources. Bound that work before dividing the loop.
 
+## Threads
+
+At 100 MB/s, `b0e24406` took 2.03 cores, 0.61 of them in the event loop. That was 25% consumer, 24% replay, 18% allocator, 13% kernel and 5% decryption and decoding.
+So 200 MB/s needs more than one thread even without the hedge timers.
+
+| Option | Verdict |
+|---|---|
+| An event loop, with its own sessions, for each group of shards | Still not built. It scales everything, but each log node would send several times the frames, at every load. |
+| One reader that routes replies to an event loop for each group | Not built. It adds a wake-up of each loop to every batch, and divides the memory limit. |
+| **The loop keeps all decisions. Threads apply a large batch while it receives the next** | Chosen. A batch is large only near saturation, so other loads pay nothing. |
+
+The threads divide the timelines by a hash of the id, and not by shard: that needs no lookup, and a busy shard can use several. The consumer already dropped the queued chunks of a replaced stream,
+so reading ahead needed one rule: the queued batch is applied before any input that may change a claim. The consumer and the socket reads remain on one thread, and are the next limit.
+
+`bench pages --rate 200MB --duration 30s`, one run each at real-time priority, on 32 cores with a load average of 80 to 190:
+
+| Build | Delivery p50 / p99, ms | Cores; the event loop's |
+|---|---|---|
+| The threads alone | 259 / 20,500 | 3.7; 0.92, of which 60% hedge timers |
+| With the consumer that does not hedge its own backlog, and the first five changes below | 11 / 163 | 4.8; 0.87 |
+| With all of them, at twice the load average | 48 / 399 | 4.8; 0.91 |
+
+**Threads alone did not end the collapse.** The consumer's change was needed too, and was not measured without them.
+
+## Work beside the event loop
+
+A build took ten minutes on that machine, so the changes were not timed one by one. These are the shares of their symbols in the whole process, before and after, from profiles at 100 and 200 MB/s.
+
+| Change | Symbols | Share |
+|---|---|---|
+| Yield after 512 pages instead of 128 | The store threads' wake-ups | 9.7% to 6.4% in the first profile after it, and 10.5% and 8.7% in later ones: **no clear gain** |
+| No prefetch after a complete update of the cache | The cache's `peek`, and the listing of changed pages | 6.3% to 4.0% or less |
+| Part buffers are reused | Page faults and zeroing | 10.8% to 0.8% on this virtual machine. An earlier profile had only 1.8%. |
+| A run's search starts where the last ended | `find_version` and `find_index` | 3.0% to 2.4% |
+| An image or a single patch needs no merge | `DeltaMerger` | 3.7% to 2.2% to 2.8% |
+| The next timeline's changes are prefetched | `list_deltas` | 3.3% to about 1.2% |
+| Cached pages are updated in place | The store threads' allocator; the cache's lookup | 10.8% to 9.0%; 5.6% to 6.8%, which now includes the write |
+| Sorted deltas and layers come from the pool | The event loop's `_int_malloc` | 3.0% to 2.5%. In the region slice, 7.0% to 9.3%: **no gain** |
+
+Together they took the 100 MB/s from 2.03 to 1.56 cores, and the p99 from 27 to 9 ms, in one run each.
+
+My guess was that the thousands of small blocks that a checkpoint frees make the event loop's allocations slow. Call stacks later showed the large buffers of socket reads instead, and nearly all samples in two
+instructions of `_int_malloc`, which fits glibc's walks along its bins of large blocks. The pools keep the release of a checkpoint short, but that cost needs another allocator or reused socket buffers.
+
+## Beyond capacity
+
+`overload.toml` with a surge of 8, log nodes on all cores, and the page server on one core that builds also used. It carried 91.5 MiB/s, in one run. No source changed and no append was rejected.
+The heavy tenant's commit p99 rose to 440 ms and the light one's stayed at 3.2 ms. **The light tenant's delivery p99 rose to 301 ms,** against 45 ms after the surge: it shares the sessions, in which
+the backlog waits until the server has been behind for 80 ms. Only a fair order on the log node's side, with a smaller window, would avoid that.
+
 ## What remains
 
+- **The region slice takes more than its 1.2 cores.** Of 2.09 before these changes, reads took 22% at 190 µs each, mostly in gRPC and its wake-ups. The event loop's wake-ups took 8%, its allocator 10%, and MD5 6%.
+  One run after them took 1.83 cores, but its commits stalled on a shared disk, so it shows no gain. Fewer wake-ups would cost latency on an idle machine.
+- Its memory is mostly the cache, which holds every written page on a machine of this size. It rose from 1.9 to 2.1 GiB in those runs of 70 s, which fits the entries' new space for patches.
 - MD5 is the largest symbol at high rates, 13% to 30%.
-- After a checkpoint, the prefetch looks up each changed page in the cache again, and a merge once more: 6% at 200 MB/s.
-- `Layer::list_deltas` runs twice for each checkpoint of an owner: 3%.
+- A claim lists every position of its shard on the event loop.
 - The six threads and the default of `memory_limit` were not measured by themselves.

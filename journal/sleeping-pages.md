@@ -46,6 +46,9 @@ difference to a run without idle timelines, and include the catalog.
 Without idle timelines a start takes 1.7 to 1.9 s, mostly store requests of 25 ms. The target of 128 bytes is missed: I count 68 in the index, and the
 rest is the catalog, up to 17 of cached pages, and what the heap keeps after a start. I had blamed the decoder's three allocations for each timeline, which were only 21.
 
+A server now returns the free heap to the system once its shards are loaded, claimed and prefetched. With 400,000 idle timelines and a cache of 1 MiB, that took
+each from 147 to 113 bytes, in one run each. With the cache of 16 MiB it is 149, so I had underestimated the cached pages by half. Narrower rows would save 8 more, and were not built.
+
 A loaded shard still prefetches sleeping timelines' pages while `cache_size` has space. That memory is the cache's, and saves the first read a store request.
 
 ## Deleting manifests
@@ -68,3 +71,7 @@ own PUT for later deletions, because it can pause between the two. My first clea
 A fallback drops all runs after the lost one, and the cleanup deletes them. With expired log they are the only copy, so one lost object would have
 destroyed the pages of a whole shard. The server now refuses that fallback. This stops the shard's other timelines too, until the operator acts.
 Rebuilding only those would need a manifest that says which timelines of a run count, and was not built.
+
+At first the refusal showed only in the log, and kept the server from becoming ready. A shard with such an error now counts as damaged: health names it, and it counts neither against readiness
+nor as a failed claim, which would move it from server to server. A read of it fails as unavailable, and not as a loss, because the other server may still have its pages.
+A running owner had never noticed a loss after a run's verification. It now verifies a run again when a read, a prefetch or the periodic listing misses one of its parts.

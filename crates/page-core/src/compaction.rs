@@ -1,11 +1,28 @@
 //! Decides which runs of a shard to merge. A run is the sorted output of one checkpoint or merge.
 
 use std::ops::Range;
+use std::time::Duration;
 
+use walbroker_core::ShardId;
 use walbroker_core::storage::MAX_RUN_COUNT;
 
 /// A shard of at most this size is rewritten as soon as it holds a deleted timeline.
 const SMALL_SHARD_BYTES: u64 = 4 << 20;
+
+/// A smaller merge costs too little to be delayed.
+const MIN_DELAYED_BYTES: u64 = 32 << 20;
+
+/// The times between two checkpoints of a shard whose merges are delayed. A faster shard needs its merges to
+/// keep up, and a slower one is idle, and settles.
+pub const STEADY_CHECKPOINT_INTERVALS: Range<Duration> =
+    Duration::from_secs(5)..Duration::from_secs(60);
+
+/// Returns by how many checkpoints `shard` delays a large merge, if the last two were `interval` apart. Shards
+/// with equal loads would otherwise all merge at once. A later merge also rewrites each byte less often.
+pub fn compute_merge_delay(shard: ShardId, interval: Duration) -> usize {
+    usize::from(STEADY_CHECKPOINT_INTERVALS.contains(&interval))
+        * (shard.0 as usize % MAX_RUN_COUNT)
+}
 
 /// The size of the page deltas in a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,10 +35,24 @@ pub struct RunSize {
 }
 
 /// Returns the indexes to merge in `runs`, which are ordered from oldest to newest. `is_purge_due`
-/// requests the removal of deleted timelines whatever it costs.
-///
+/// requests the removal of deleted timelines whatever it costs. Otherwise a large merge must have been due
+/// for `delay_count` checkpoints.
+pub fn plan_compaction(
+    runs: &[RunSize],
+    is_purge_due: bool,
+    delay_count: usize,
+) -> Option<Range<usize>> {
+    find_due_merge(runs, is_purge_due).filter(|range| {
+        let input_bytes: u64 = runs[range.clone()].iter().map(|run| run.total_bytes).sum();
+        let earlier_runs = &runs[..runs.len().saturating_sub(delay_count)];
+        is_purge_due
+            || input_bytes < MIN_DELAYED_BYTES
+            || find_due_merge(earlier_runs, false).is_some()
+    })
+}
+
 /// A merge of a large shard outlasts many checkpoints, so the runs beside it are merged meanwhile.
-pub fn plan_compaction(runs: &[RunSize], is_purge_due: bool) -> Option<Range<usize>> {
+fn find_due_merge(runs: &[RunSize], is_purge_due: bool) -> Option<Range<usize>> {
     let mut end = 0;
     let mut groups = runs.chunk_by(|left, right| left.is_merging == right.is_merging);
     groups.find_map(|group| {
@@ -75,7 +106,7 @@ mod tests {
         for _ in 0..10_000 {
             runs.push(create_run(1));
             written_bytes += 1;
-            while let Some(inputs) = plan_compaction(&runs, true) {
+            while let Some(inputs) = find_due_merge(&runs, true) {
                 let input_bytes: u64 = runs.drain(inputs).map(|run| run.total_bytes).sum();
                 runs.push(create_run(input_bytes.min(live_bytes)));
                 written_bytes += input_bytes.min(live_bytes);
@@ -95,6 +126,39 @@ mod tests {
         }
     }
 
+    /// Returns the most checkpoints' bytes that 16 equal shards merge after one checkpoint of each, and their sum.
+    fn simulate_shards(interval: Duration) -> (u64, u64) {
+        const LIVE_BYTES: u64 = 30 * MIN_DELAYED_BYTES;
+        let mut merged_counts = [0; 600];
+        for shard in (0..16).map(ShardId) {
+            let (mut runs, delay_count) = (
+                vec![create_run(LIVE_BYTES)],
+                compute_merge_delay(shard, interval),
+            );
+            for merged_count in &mut merged_counts {
+                runs.push(create_run(MIN_DELAYED_BYTES));
+                while let Some(inputs) = plan_compaction(&runs, false, delay_count) {
+                    let input_bytes: u64 = runs.drain(inputs).map(|run| run.total_bytes).sum();
+                    runs.push(create_run(input_bytes.min(LIVE_BYTES)));
+                    *merged_count += input_bytes.min(LIVE_BYTES) / MIN_DELAYED_BYTES;
+                }
+                assert!(runs.len() <= MAX_RUN_COUNT + delay_count);
+            }
+        }
+        (
+            merged_counts.into_iter().max().unwrap(),
+            merged_counts.iter().sum(),
+        )
+    }
+
+    #[test]
+    fn shards_with_a_steady_load_merge_less_and_at_different_times() {
+        let Range { start, end } = STEADY_CHECKPOINT_INTERVALS;
+        let (delayed, prompt) = (simulate_shards(start), simulate_shards(end));
+        println!("peak and sum: {delayed:?} with delays, {prompt:?} without");
+        assert!(2 * delayed.0 <= prompt.0 && 5 * delayed.1 <= 4 * prompt.1);
+    }
+
     #[test]
     fn new_runs_are_merged_during_a_merge_of_older_ones() {
         let mut runs = vec![
@@ -105,9 +169,9 @@ mod tests {
             3
         ];
         runs.extend([create_run(1); MAX_RUN_COUNT]);
-        assert_eq!(plan_compaction(&runs, false), None);
+        assert_eq!(find_due_merge(&runs, false), None);
         runs.push(create_run(1));
-        assert_eq!(plan_compaction(&runs, false), Some(3..runs.len()));
+        assert_eq!(find_due_merge(&runs, false), Some(3..runs.len()));
     }
 
     #[test]
@@ -119,8 +183,8 @@ mod tests {
                 is_merging: false,
             }]
         };
-        assert_eq!(plan_compaction(&create_runs(1), false), None);
-        assert_eq!(plan_compaction(&create_runs(1), true), Some(0..1));
-        assert_eq!(plan_compaction(&create_runs(1 << 28), false), Some(0..1));
+        assert_eq!(find_due_merge(&create_runs(1), false), None);
+        assert_eq!(find_due_merge(&create_runs(1), true), Some(0..1));
+        assert_eq!(find_due_merge(&create_runs(1 << 28), false), Some(0..1));
     }
 }

@@ -14,7 +14,7 @@ mod shards;
 pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, AppliedRange};
 pub use changes::PageChanges;
 pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
-pub use compaction::{RunSize, plan_compaction};
+pub use compaction::{RunSize, STEADY_CHECKPOINT_INTERVALS, compute_merge_delay, plan_compaction};
 pub use delta::{
     DeltaMerger, Deltas, PageDelta, apply_delta, find_page_image_mut, has_page_image,
     is_valid_delta,

@@ -12,7 +12,10 @@ use tokio_util::task::AbortOnDropHandle;
 use walbroker_catalog::{Catalog, ConsumerSpec};
 use walbroker_core::timeouts::HANDOVER_CHECKPOINT_TIMEOUT;
 use walbroker_core::{CatalogVersion, NodeId};
-use walbroker_page_core::{Checkpoint, CheckpointView, StoreTask, TaskEvent, TaskId};
+use walbroker_page_core::{
+    Checkpoint, CheckpointView, STEADY_CHECKPOINT_INTERVALS, StoreTask, TaskEvent, TaskId,
+    compute_merge_delay,
+};
 use walbroker_proto::Identity;
 use walbroker_proto::v1::CheckpointShardRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
@@ -252,7 +255,19 @@ impl Worker {
         mut jobs: mpsc::Receiver<CheckpointJob>,
         run_added: &Notify,
     ) -> Result<Infallible, CheckpointError> {
-        while let Some((checkpoint, catalog_version)) = jobs.recv().await {
+        let mut start_time = Instant::now();
+        loop {
+            let job = timeout(STEADY_CHECKPOINT_INTERVALS.end, jobs.recv()).await;
+            writer.set_merge_delay(compute_merge_delay(self.id.shard, start_time.elapsed()));
+            let Ok(job) = job else {
+                // The shard is idle, so a delayed merge starts.
+                run_added.notify_one();
+                continue;
+            };
+            let Some((checkpoint, catalog_version)) = job else {
+                break;
+            };
+            start_time = Instant::now();
             let view = writer
                 .write_checkpoint(&checkpoint, catalog_version)
                 .await?;

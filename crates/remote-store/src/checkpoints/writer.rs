@@ -4,6 +4,7 @@ mod verification;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::{Mutex, MutexGuard, OnceCell, watch};
 use walbroker_core::{CatalogVersion, FormatLevel};
@@ -73,6 +74,7 @@ pub struct ShardWriter {
     /// Held for a commit, and to add to `active_runs`.
     chain_end: Mutex<ChainEnd>,
     active_runs: parking_lot::Mutex<BTreeSet<RunId>>,
+    merge_delay_count: AtomicUsize,
     last_commit: watch::Sender<ShardView>,
     /// Held for a cross-check. It is locked before `chain_end`.
     verified_manifest: Mutex<VerifiedManifest>,
@@ -147,6 +149,7 @@ impl ShardWriter {
             objects,
             chain_end: Mutex::new(chain_end),
             active_runs: parking_lot::Mutex::default(),
+            merge_delay_count: AtomicUsize::new(0),
             last_commit: watch::Sender::new(view.clone()),
             verified_manifest: Mutex::default(),
             chain_end_confirmation: OnceCell::new(),
@@ -182,6 +185,11 @@ impl ShardWriter {
         self.commit_runs(&mut chain_end, runs).await
     }
 
+    /// Sets the `delay_count` of [`plan_compaction`], which is 0 at first.
+    pub fn set_merge_delay(&self, delay_count: usize) {
+        self.merge_delay_count.store(delay_count, Relaxed);
+    }
+
     /// Merges the runs that [`plan_compaction`] selects, and returns `None` if there are none. The
     /// inputs stay in the store until [`Self::delete_inputs`] or [`Self::delete_unused_objects`].
     pub async fn compact_runs(
@@ -193,7 +201,9 @@ impl ShardWriter {
             let latest = chain_end.view.clone();
             let active_runs = self.active_runs.lock().clone();
             let sizes = latest.compute_run_sizes(|id| active_runs.contains(&id));
-            let Some(range) = plan_compaction(&sizes, is_purge_due) else {
+            let Some(range) =
+                plan_compaction(&sizes, is_purge_due, self.merge_delay_count.load(Relaxed))
+            else {
                 return Ok(None);
             };
             let inputs = ShardView {

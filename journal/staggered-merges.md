@@ -1,0 +1,25 @@
+# When shards merge their runs
+
+## Problem
+
+In a run of eleven minutes on separate machines, the page servers' store threads went from 0.3 to 1.2 cores at about 365 s, and checkpoint PUTs from 177 to 370 MB/s.
+Shards with equal loads that start together reach the same merge together. No run of 100 s gets that far.
+
+## Options
+
+The figures are from a model of sizes alone, with 16 equal shards. Live data is in checkpoints. The amplification counts each byte's checkpoint and its merges.
+
+| Option | Live data of 12; 30; 100 | Verdict |
+|---|---|---|
+| As it was | Amplification 2.5; 3.5; 4.5. All shards merge at the same checkpoint. | |
+| An older run joins a merge at 1.5 times the newer ones' size, instead of 2 | Up to 12% less from 15 to 100, and 5% more at 10,000 | It spreads nothing. Lower factors are much worse for large shards. |
+| A limit on a server's concurrent merges | Not modelled | A slow store would then queue the merges that bound the number of runs. |
+| **Each shard delays a large merge by its id modulo 8 checkpoints** | Amplification 2.1; 3.0; 4.0. The peak is 0.63; 0.5; 0.5 of the former. | Chosen. |
+
+A shard then has up to 15 runs, so an uncached read may make that many requests. The mean stored size rises by 12%, 7% and 6%, and by 29% with live data of 4 checkpoints.
+The delay applies only while checkpoints are 5 to 60 s apart: a bulk load needs its merges at once, and an idle shard must settle. **It was not measured on a cluster.**
+
+## What remains
+
+Checkpoints stay larger than the log. Each byte is written once as a change, and once more whenever the newer runs outweigh the oldest, which is the price of storing at most twice the live pages.
+The rest is the price of few runs. Compressing the blocks would cut both, and needs a new format.
