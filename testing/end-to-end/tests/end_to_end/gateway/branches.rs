@@ -65,6 +65,36 @@ async fn every_interface_reads_the_parent_below_the_fork_and_the_branch_above() 
 }
 
 #[tokio::test]
+async fn subscription_and_consumer_read_a_branch_that_was_never_written() {
+    let (cluster, consumer_id) = (start_cluster().await, NodeId(5000));
+    let (parent, content) = create_log(&cluster, None, 1).await;
+    let tenant = create_client(&cluster, WRITER);
+    append_text(&tenant, parent, "shared").await;
+    let expected = [&content[..], b"shared"].concat();
+    let request = BranchRequest {
+        consumer: Some(ConsumerSpec::External(consumer_id)),
+        ..build_request(parent, ForkPoint::End)
+    };
+    let client = cluster.connect_client().await;
+    client.create_branch(request).await.unwrap();
+
+    let (_client, mut consumer) = start_consumer(&cluster, request.timeline, consumer_id).await;
+    let mut received = Vec::new();
+    while received.len() < expected.len() {
+        let batch = tokio::time::timeout(TIMEOUT, consumer.next_batch()).await;
+        received.extend(batch.unwrap().chunks.iter().flat_map(|chunk| &chunk.data));
+    }
+    assert!(received == expected);
+    let mut chunks = tenant.follow_timeline(request.timeline, Some(Lsn(0)));
+    received.clear();
+    while received.len() < expected.len() {
+        let chunk = tokio::time::timeout(TIMEOUT, chunks.next()).await;
+        received.extend(chunk.unwrap().unwrap().unwrap().1);
+    }
+    assert!(received == expected);
+}
+
+#[tokio::test]
 async fn repeated_call_returns_the_branch_even_after_the_parents_deletion() {
     let cluster = start_cluster().await;
     let (parent, content) = create_log(&cluster, None, 1).await;
