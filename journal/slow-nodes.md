@@ -30,6 +30,15 @@ sessions ever further beyond their credit. A timeline with both slow nodes waite
 An omitted replica fetched 32 MiB at once, which took one write of over a second. With 80 ms instead of 60 the last row was 0.55 s. A healthy disk needs about 100 ms to cover
 a round trip, so the limit is now that, and 25 ms within 2 s of an overload.
 
+## Real processes
+
+**I have not shown the gain outside the simulation.** Nine log nodes carried the slice's 100,000 appends a second on tmpfs, and two were paused periodically, once for each build.
+
+| Paused | Commit p99 before; after, ms | Why it decides nothing |
+|---|---|---|
+| 150 of 200 ms | 140; 141 | The two nodes kept up. |
+| 90 of 100 ms | 1,909; 1,606 | Single iterations took up to 850 ms, so the nodes probably could not even carry the timelines that needed them. |
+
 ## Telling a slow node from an overload
 
 The first rule shed whenever at most a third of the sessions were 8 MiB beyond their credit. At the start of a uniform overload, the first few always are. The rule now counts every session
