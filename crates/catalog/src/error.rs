@@ -91,8 +91,10 @@ pub enum CatalogError {
         "at this fork, the id {0} would mark the branch as a PostgreSQL timeline: choose another id"
     )]
     PostgresBranchId(TimelineId),
-    #[error("a branch cannot have a page server, which would lack the parent's pages")]
-    PageServerBranch,
+    #[error(
+        "a branch can have a page server only in the shard of its parent, and timeline {0} has none or another"
+    )]
+    PageServerBranch(TimelineId),
     #[error("invalid max_age: expected at least one second")]
     ZeroMaxAge,
     #[error("write_bytes_per_second must be above 0")]

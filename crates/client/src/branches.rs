@@ -26,7 +26,7 @@ pub struct BranchRequest {
     pub timeline: TimelineId,
     pub parent: TimelineId,
     pub point: ForkPoint,
-    /// `None` selects a page server.
+    /// `None` selects the parent's page server, and the branch inherits the parent's pages.
     pub consumer: Option<ConsumerSpec>,
 }
 

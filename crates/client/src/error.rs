@@ -100,6 +100,14 @@ pub enum ClientError {
     },
     #[error("the page server of timeline {0} does not report its checkpoint, so no log can expire")]
     NoCheckpoint(TimelineId),
+    #[error(
+        "the pages of timeline {timeline} at LSN {lsn} are not stored, so no log can expire: {cause}"
+    )]
+    NoSnapshot {
+        timeline: TimelineId,
+        lsn: Lsn,
+        cause: String,
+    },
     #[error("too few log nodes answer: {0}")]
     NoAnswer(String),
     #[error("the time is in the future, by the log nodes' clocks")]
@@ -120,6 +128,7 @@ impl ClientError {
             Self::Refused { refusal, .. } => matches!(refusal, Refusal::RetentionExceeded { .. }),
             Self::BufferFull(_)
             | Self::NoCheckpoint(_)
+            | Self::NoSnapshot { .. }
             | Self::NoAnswer(_)
             | Self::NoQuorum { .. }
             | Self::NotStored { .. }

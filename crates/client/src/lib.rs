@@ -65,7 +65,7 @@ pub mod internal {
     };
     pub use crate::clock::{Clock, reset_timer};
     pub use crate::pacer::Pacer;
-    pub use crate::retention::limit_to_checkpoints;
+    pub use crate::retention::{limit_to_checkpoints, store_snapshots};
     pub use crate::segment_handover::fetch_dependency_report;
     pub use crate::sessions::{SessionOptions, SessionPool};
     pub use crate::writer::RoutedWriter;

@@ -34,6 +34,8 @@ const MAX_CHANNELS_PER_SERVER: usize = 3;
 /// One call of [`PageReader::get_page`].
 struct Read {
     request: GetPageRequest,
+    /// Whether the page must be at exactly `min_lsn`.
+    is_past: bool,
     timeout: Duration,
     deadline: Instant,
     /// Set when a server answers without the page, so that the others are asked without the hedge delay.
@@ -47,7 +49,7 @@ struct Read {
 pub struct Page {
     /// 8,192 bytes: zeros, overwritten by every record that ends at or below `lsn`.
     pub data: Bytes,
-    /// The page server's applied position, at least the requested `min_lsn`.
+    /// The page server's applied position, at least the requested `min_lsn`, or the requested past LSN.
     pub lsn: Lsn,
     /// The log below it is in a committed checkpoint.
     pub page_durable_lsn: Lsn,
@@ -151,6 +153,31 @@ impl PageReader {
         min_lsn: Lsn,
         timeout: Duration,
     ) -> Result<Page, PageReadError> {
+        (self.read_page(timeline, page_number, min_lsn, false, timeout)).await
+    }
+
+    /// Returns the page as it was at exactly `lsn`, retrying for up to `timeout`.
+    ///
+    /// Below [`crate::Client::get_archive_start_lsn`], it fails with [`PageReadError::Refused`] and
+    /// [`Code::OutOfRange`].
+    pub async fn get_past_page(
+        &self,
+        timeline: TimelineId,
+        page_number: u32,
+        lsn: Lsn,
+        timeout: Duration,
+    ) -> Result<Page, PageReadError> {
+        (self.read_page(timeline, page_number, lsn, true, timeout)).await
+    }
+
+    async fn read_page(
+        &self,
+        timeline: TimelineId,
+        page_number: u32,
+        mut min_lsn: Lsn,
+        is_past: bool,
+        timeout: Duration,
+    ) -> Result<Page, PageReadError> {
         let deadline = crate::clock::compute_deadline(timeout);
         if let Some(lookups) = &self.lookups
             && self.catalog.borrow().get_timeline(timeline).is_none()
@@ -163,7 +190,9 @@ impl PageReader {
                     ))
                 })??;
         }
-        let min_lsn = min_lsn.max(self.read_positions.lock().get_lsn(timeline));
+        if !is_past {
+            min_lsn = min_lsn.max(self.read_positions.lock().get_lsn(timeline));
+        }
         let read = Read {
             request: GetPageRequest {
                 timeline: timeline.to_string(),
@@ -171,6 +200,7 @@ impl PageReader {
                 min_lsn: min_lsn.0,
                 ..GetPageRequest::default()
             },
+            is_past,
             timeout,
             deadline,
             has_failure: watch::Sender::new(false),
@@ -278,7 +308,13 @@ impl PageReader {
             let client = PagesClient::new(Channel::clone(&channel));
             let response = self.request_page(read, |request| {
                 let mut client = client.clone();
-                async move { client.get_page(request).await.map(Response::into_inner) }
+                async move {
+                    let response = match read.is_past {
+                        true => client.get_past_page(request).await,
+                        false => client.get_page(request).await,
+                    };
+                    response.map(Response::into_inner)
+                }
             });
             let result = timeout_at(read.deadline + RESPONSE_MARGIN, response).await;
             let is_answered = result.is_ok();
@@ -412,7 +448,11 @@ fn find_shard(
 fn is_permanent(status: &Status) -> bool {
     matches!(
         status.code(),
-        Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated | Code::DataLoss
+        Code::InvalidArgument
+            | Code::PermissionDenied
+            | Code::Unauthenticated
+            | Code::DataLoss
+            | Code::OutOfRange
     )
 }
 
@@ -460,6 +500,7 @@ mod tests {
         let timeout = Duration::from_secs(1);
         let read = Read {
             request: GetPageRequest::default(),
+            is_past: false,
             timeout,
             deadline: Instant::now() + timeout,
             has_failure: watch::Sender::new(false),

@@ -49,7 +49,7 @@ impl PageDelta {
             merger.add_delta(&self.encoded);
             deltas.for_each(|delta| merger.add_delta(delta));
             self.encoded.clear();
-            return merger.finish_delta(false, &mut self.encoded);
+            return merger.finish_delta(&mut self.encoded);
         }
         self.reserve_bytes(pool, byte_count);
         deltas.for_each(|delta| self.encoded.extend_from_slice(delta));
@@ -64,7 +64,7 @@ impl PageDelta {
             let mut merger = DeltaMerger::default();
             merger.add_delta(&self.encoded);
             self.encoded.clear();
-            merger.finish_delta(false, &mut self.encoded);
+            merger.finish_delta(&mut self.encoded);
         }
         // Spare capacity counts against `memory_limit`, so it does not double.
         let length = self.encoded.len();
@@ -128,12 +128,7 @@ impl DeltaMerger {
     }
 
     /// Appends to `output` the combination of `deltas`, oldest first. See [`Self::finish_delta`].
-    pub fn merge_deltas<'a>(
-        &mut self,
-        deltas: impl Deltas<'a>,
-        is_base: bool,
-        output: &mut Vec<u8>,
-    ) {
+    pub fn merge_deltas<'a>(&mut self, deltas: impl Deltas<'a>, output: &mut Vec<u8>) {
         let deltas = deltas.filter(|delta| !delta.is_empty());
         if let Some(later_count) = deltas.clone().rev().position(is_image) {
             let mut deltas = deltas.clone().skip(deltas.count() - later_count - 1);
@@ -152,13 +147,12 @@ impl DeltaMerger {
             return output.extend_from_slice(first);
         }
         deltas.for_each(|delta| self.add_delta(delta));
-        self.finish_delta(is_base, output);
+        self.finish_delta(output);
     }
 
-    /// Appends the combined delta to `output` and resets the merger. `is_base` states that the page
-    /// has no older delta, which allows a page image if that is smaller.
-    pub fn finish_delta(&mut self, is_base: bool, output: &mut Vec<u8>) {
-        let delta_start = output.len();
+    /// Appends the combined delta to `output` and resets the merger. It fills no gap with zeros,
+    /// because a branch's deltas overwrite inherited pages.
+    pub fn finish_delta(&mut self, output: &mut Vec<u8>) {
         let mut start = self.find_byte(0, true);
         while start < PAGE_SIZE {
             let end = self.find_byte(start, false);
@@ -166,12 +160,6 @@ impl DeltaMerger {
             start = self.find_byte(end, true);
         }
         self.coverage.fill(0);
-        if is_base && output.len() - delta_start > PATCH_HEADER_BYTES + PAGE_SIZE {
-            self.page.fill(0);
-            apply_delta(&output[delta_start..], &mut self.page);
-            output.truncate(delta_start);
-            write_patch(output, 0, &self.page);
-        }
     }
 
     /// Returns the first offset from `offset` whose coverage is `is_covered`, or the page size.
@@ -254,9 +242,8 @@ mod tests {
         #[test]
         fn merged_deltas_give_the_same_page(
             patches in vec((0..PAGE_SIZE, prop_oneof![Just(0), Just(PAGE_SIZE), 0..200usize, 0..PAGE_SIZE]), 0..6),
-            is_base: bool,
         ) {
-            let mut expected = [u8::from(!is_base); PAGE_SIZE];
+            let mut expected = [1; PAGE_SIZE];
             let (mut actual, mut merged, mut deltas) = (expected, vec![7], Vec::new());
             for ((offset, length), value) in patches.into_iter().zip(2..) {
                 let (offset, mut delta) = (offset.min(PAGE_SIZE - length), Vec::new());
@@ -264,7 +251,7 @@ mod tests {
                 write_patch(&mut delta, offset, &vec![value; length]);
                 deltas.extend([delta, Vec::new()]);
             }
-            DeltaMerger::default().merge_deltas(deltas.iter().map(Vec::as_slice), is_base, &mut merged);
+            DeltaMerger::default().merge_deltas(deltas.iter().map(Vec::as_slice), &mut merged);
             apply_delta(&merged[1..], &mut actual);
             prop_assert!(merged[0] == 7 && is_valid_delta(&merged[1..]) && actual == expected);
         }
@@ -272,9 +259,8 @@ mod tests {
         #[test]
         fn merging_preserves_the_page(
             patches in vec((0..PAGE_SIZE, 0..PAGE_SIZE, 0..13u32, any::<u8>()), 0..200),
-            is_base: bool,
         ) {
-            let older_page = [u8::from(!is_base); PAGE_SIZE];
+            let older_page = [1; PAGE_SIZE];
             let mut expected = older_page;
             let mut delta = PageDelta::default();
             for (offset, length, shift, value) in patches {
@@ -286,8 +272,8 @@ mod tests {
             let mut merger = DeltaMerger::default();
             merger.add_delta(delta.as_bytes());
             let (mut merged, mut remainder) = (Vec::new(), Vec::new());
-            merger.finish_delta(is_base, &mut merged);
-            merger.finish_delta(is_base, &mut remainder);
+            merger.finish_delta(&mut merged);
+            merger.finish_delta(&mut remainder);
             for encoded in [delta.as_bytes(), &merged] {
                 let mut page = older_page;
                 apply_delta(encoded, &mut page);
@@ -295,19 +281,6 @@ mod tests {
             }
             prop_assert!(remainder.is_empty());
         }
-    }
-
-    #[test]
-    fn fragmented_base_becomes_an_image() {
-        let mut delta = PageDelta::default();
-        for offset in (0..PAGE_SIZE as u16).step_by(2) {
-            delta.push_patch(offset, &[9]);
-        }
-        let mut merger = DeltaMerger::default();
-        merger.add_delta(delta.as_bytes());
-        let mut image = Vec::new();
-        merger.finish_delta(true, &mut image);
-        assert_eq!(image[PATCH_HEADER_BYTES..], [9, 0].repeat(PAGE_SIZE / 2));
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod compaction;
 mod delta;
 mod event;
 mod handover;
+mod history;
 mod ownership;
 mod replay;
 mod shards;
@@ -20,6 +21,10 @@ pub use delta::{
     is_valid_delta,
 };
 pub use event::PageServerEvent;
+pub use history::{
+    ExpiredLsn, InheritedPages, Layer, LayerSource, PageHistory, RangeReplay, ReadPlan,
+    compact_delta,
+};
 pub use ownership::{
     EXIT_PERMIT_TIMEOUT, PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe,
 };

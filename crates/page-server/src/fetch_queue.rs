@@ -32,11 +32,22 @@ pub(crate) struct FetchPermit<'a> {
 
 impl FetchQueue {
     pub(crate) fn new() -> Self {
+        Self::with_permit_count(MAX_CONCURRENT_FETCHES)
+    }
+
+    pub(crate) fn with_permit_count(permit_count: usize) -> Self {
         Self {
-            permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
+            permits: Semaphore::new(permit_count),
             tenant_locks: Mutex::default(),
             mean_duration: Mutex::default(),
         }
+    }
+
+    /// Waits for a permit without a deadline.
+    pub(crate) async fn wait_for_turn(&self, tenant: TenantId) -> SemaphorePermit<'_> {
+        let tenant_lock = self.tenant_locks.lock().entry(tenant).or_default().clone();
+        let _guard = tenant_lock.lock().await;
+        self.permits.acquire().await.expect("it is never closed")
     }
 
     /// Waits for a permit. The caller aborts the wait and the fetch at `deadline`.
@@ -48,11 +59,7 @@ impl FetchQueue {
         tenant: TenantId,
         deadline: Instant,
     ) -> FetchPermit<'_> {
-        let tenant_lock = self.tenant_locks.lock().entry(tenant).or_default().clone();
-        let wait_for_permit = || async {
-            let _guard = tenant_lock.lock().await;
-            self.permits.acquire().await.expect("it is never closed")
-        };
+        let wait_for_permit = || self.wait_for_turn(tenant);
         let margin = (*self.mean_duration.lock() * 2).min((deadline - Instant::now()) / 2);
         let permit = match timeout_at(deadline - margin, wait_for_permit()).await {
             Ok(permit) => permit,

@@ -5,6 +5,7 @@
 
 mod applied_log;
 mod fetch_queue;
+mod history;
 mod metrics;
 mod page_cache;
 mod page_loader;

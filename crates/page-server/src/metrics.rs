@@ -28,6 +28,8 @@ pub(crate) struct Metrics {
     pub(crate) max_shard_runs: Gauge,
     pub(crate) store_errors: Counter,
     pub(crate) cache_bytes: Gauge,
+    pub(crate) history_cache_bytes: Gauge,
+    pub(crate) history_replayed_bytes: Counter,
     pub(crate) prefetched_bytes: Counter,
     pub(crate) cache_misses: Counter,
     pub(crate) read_errors: Counter,
@@ -131,6 +133,16 @@ impl Metrics {
                 "Failed claims, checkpoint writes, compactions and reads",
             ),
             cache_bytes: add_metric(registry, "cache_bytes", "Memory of cached pages"),
+            history_cache_bytes: add_metric(
+                registry,
+                "history_cache_bytes",
+                "Memory of cached past and inherited pages",
+            ),
+            history_replayed_bytes: add_metric(
+                registry,
+                "history_replayed_bytes",
+                "Log that was replayed for past pages, inherited pages and snapshots",
+            ),
             prefetched_bytes: add_metric(
                 registry,
                 "prefetched_bytes",

@@ -67,7 +67,7 @@ impl ContentBuilder {
 
     fn merge_deltas<'a>(&mut self, deltas: impl Deltas<'a>) {
         self.buffer.clear();
-        self.merger.merge_deltas(deltas, true, &mut self.buffer);
+        self.merger.merge_deltas(deltas, &mut self.buffer);
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::time::Instant;
+use walbroker_catalog::{Catalog, TimelineSpec};
 use walbroker_core::{Lsn, TenantId};
 use walbroker_page_core::{PAGE_SIZE, RecentPage, apply_delta, has_page_image};
 use walbroker_remote_store::StoreError;
@@ -16,28 +17,48 @@ use crate::shared::Shared;
 /// Everything that determines a page at `recent.lsn`, captured in one step of the event loop.
 pub(crate) struct PageSnapshot {
     pub(crate) view: ShardView,
-    pub(crate) tenant: TenantId,
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) spec: TimelineSpec,
     pub(crate) page: PageKey,
     pub(crate) recent: RecentPage,
 }
 
 impl PageSnapshot {
-    /// Returns a base for [`Self::build_page`], unless that needs the store.
+    /// Returns a base for [`Self::list_deltas`], unless that needs the store.
     pub(crate) fn find_base(&self, cache: &PageCache) -> Option<PageContent> {
         let cached = cache.get_page(self.page).unwrap_or_default();
         let is_current = cached.lsn >= self.view.find_page_lsn(self.page);
         (is_current || has_page_image(&self.recent.delta)).then_some(cached)
     }
 
-    /// Returns the page and the LSN at which it is exact. `base` has the view's changes, or later ones.
-    pub(crate) fn build_page(&self, base: &PageContent) -> (Bytes, Lsn) {
-        let mut page = Box::new([0; PAGE_SIZE]);
-        apply_delta(base.get_delta(), &mut page);
-        if base.lsn < self.recent.lsn {
-            apply_delta(&self.recent.delta, &mut page);
+    /// Returns the timeline's own changes up to [`Self::get_lsn`], oldest first. `base` has the view's
+    /// changes, or later ones.
+    pub(crate) fn list_deltas<'a>(&'a self, base: &'a PageContent) -> [&'a [u8]; 2] {
+        match base.lsn < self.recent.lsn {
+            true => [base.get_delta(), &self.recent.delta],
+            false => [base.get_delta(), &[]],
         }
-        ((page as Box<[u8]>).into(), base.lsn.max(self.recent.lsn))
     }
+
+    /// Returns the LSN at which [`Self::list_deltas`] is exact.
+    pub(crate) fn get_lsn(&self, base: &PageContent) -> Lsn {
+        base.lsn.max(self.recent.lsn)
+    }
+
+    /// Returns whether no record of the page ends between the applied `lsn` and `recent.lsn`.
+    pub(crate) fn is_unchanged_since(&self, lsn: Lsn) -> bool {
+        self.recent.lsn == lsn
+            || self.recent.delta.is_empty() && self.view.find_page_lsn(self.page) <= lsn
+    }
+}
+
+/// Overwrites zeros with `deltas`, oldest first.
+pub(crate) fn build_page(deltas: &[&[u8]]) -> Bytes {
+    let mut page = Box::new([0; PAGE_SIZE]);
+    deltas
+        .iter()
+        .for_each(|delta| apply_delta(delta, &mut page));
+    (page as Box<[u8]>).into()
 }
 
 pub(crate) struct PageLoader {
@@ -53,7 +74,7 @@ impl PageLoader {
         }
     }
 
-    /// Returns a base for [`PageSnapshot::build_page`]. The caller aborts it at `deadline`.
+    /// Returns a base for [`PageSnapshot::list_deltas`]. The caller aborts it at `deadline`.
     pub(crate) async fn load_base(
         &self,
         snapshot: &PageSnapshot,
@@ -69,7 +90,7 @@ impl PageLoader {
         }
         let mut batch = PageBatch::new(snapshot.view.clone());
         batch.add_page(page, cached);
-        let fetch = self.fetch_page(batch, snapshot.tenant, deadline);
+        let fetch = self.fetch_page(batch, snapshot.spec.tenant, deadline);
         cache.get_or_fetch(page, min_lsn, fetch).await
     }
 

@@ -6,19 +6,23 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Response, Status};
-use walbroker_catalog::Catalog;
-use walbroker_core::{Lsn, ShardId, TenantId, TimelineId};
+use walbroker_catalog::{Catalog, ConsumerSpec};
+use walbroker_core::{FormatLevel, Lsn, ShardId, TenantId, TimelineId};
+use walbroker_page_core::has_page_image;
 use walbroker_proto::v1::pages_server::Pages;
 use walbroker_proto::{Identity, v1};
 use walbroker_remote_store::StoreError;
-use walbroker_remote_store::checkpoints::PageKey;
+use walbroker_remote_store::checkpoints::{PageContent, PageKey};
 
-use crate::page_loader::PageLoader;
+use crate::history::{History, HistoryError, Source};
+use crate::page_loader::{PageLoader, PageSnapshot, build_page};
 use crate::probe_answers::{ProbeAnswers, ShardReport};
 use crate::server::{Command, PageRead, Reply};
+use crate::settings::MemorySizes;
 use crate::shared::Shared;
 
 /// Further reads are refused at once. It also bounds the command queue and the waiting reads.
@@ -37,7 +41,8 @@ const MAX_CHECKPOINT_LSN_COUNT: usize = 4096;
 pub(crate) struct PageService {
     shared: Arc<Shared>,
     commands: mpsc::Sender<Command>,
-    loader: PageLoader,
+    loader: Arc<PageLoader>,
+    history: Arc<History>,
     probe_answers: ProbeAnswers,
     read_permits: Semaphore,
     tenant_permits: Mutex<BTreeMap<TenantId, Arc<Semaphore>>>,
@@ -46,9 +51,22 @@ pub(crate) struct PageService {
 }
 
 impl PageService {
-    pub(crate) fn new(shared: Arc<Shared>, commands: mpsc::Sender<Command>) -> Self {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        commands: mpsc::Sender<Command>,
+        history_runtime: Handle,
+        memory: MemorySizes,
+    ) -> Self {
+        let loader = Arc::new(PageLoader::new(shared.clone()));
         Self {
-            loader: PageLoader::new(shared.clone()),
+            history: History::start(
+                shared.clone(),
+                history_runtime,
+                commands.clone(),
+                loader.clone(),
+                memory,
+            ),
+            loader,
             shared,
             commands,
             probe_answers: ProbeAnswers::default(),
@@ -76,6 +94,13 @@ impl PageService {
             identity => Err(Status::permission_denied(format!(
                 "{identity} is neither a page server nor an administrator"
             ))),
+        }
+    }
+
+    fn authorize_expiry<T>(&self, request: &Request<T>) -> Result<(), Status> {
+        match self.shared.context.transport.get_identity(request)? {
+            Identity::Gateway(_) | Identity::LogNode(_) => Ok(()),
+            _ => self.authorize_peer(request),
         }
     }
 
@@ -112,9 +137,25 @@ impl PageService {
         }
     }
 
+    async fn answer_read(
+        &self,
+        request: Request<v1::GetPageRequest>,
+        is_past: bool,
+    ) -> Result<Response<v1::GetPageResponse>, Status> {
+        let start_time = Instant::now();
+        let result = self.read_page(request, is_past).await;
+        let metrics = &self.shared.metrics;
+        metrics
+            .read_duration_seconds
+            .observe(start_time.elapsed().as_secs_f64());
+        metrics.read_errors.inc_by(result.is_err().into());
+        result.map(Response::new)
+    }
+
     async fn read_page(
         &self,
         request: Request<v1::GetPageRequest>,
+        is_past: bool,
     ) -> Result<v1::GetPageResponse, Status> {
         let transport = &self.shared.context.transport;
         let identity = transport.get_identity(&request)?;
@@ -162,6 +203,64 @@ impl PageService {
                 })
             })
             .await?;
+        let is_cache_only = request.is_cache_only;
+        let uncached = v1::GetPageResponse {
+            is_uncached: true,
+            ..Default::default()
+        };
+        let base = match is_past {
+            true => None,
+            false => match self
+                .load_base(&snapshot, is_cache_only, start_time, deadline)
+                .await?
+            {
+                None => return Ok(uncached),
+                base => base,
+            },
+        };
+        let own_deltas = base.as_ref().map(|base| snapshot.list_deltas(base));
+        let [older, newer] = own_deltas.unwrap_or_default();
+        let lsn = base.as_ref().map_or(min_lsn, |base| snapshot.get_lsn(base));
+        let mut past_delta = None;
+        if is_past
+            || snapshot.catalog.get_branch(page.timeline).is_some()
+                && !has_page_image(older)
+                && !has_page_image(newer)
+        {
+            let read = Box::pin(self.read_history(&snapshot, lsn, is_past, is_cache_only));
+            let message =
+                "the past pages were not built in time; that continues, so repeat the read";
+            let result = timeout_at(deadline, read).await;
+            past_delta = result.map_err(|_| Status::deadline_exceeded(message))??;
+            if past_delta.is_none() {
+                return Ok(uncached);
+            }
+        }
+        // The listener charges the response as soon as this function returns it.
+        let admission = transport.admit_response(identity.into(), &extensions);
+        timeout_at(deadline, admission).await.map_err(|_| {
+            Status::resource_exhausted(format!(
+                "the client's unread responses have filled its share of the node's memory beyond the timeout of {timeout:?}"
+            ))
+        })?;
+        Ok(v1::GetPageResponse {
+            data: build_page(&[past_delta.as_deref().unwrap_or_default(), older, newer]),
+            lsn: lsn.0,
+            page_durable_lsn: snapshot.recent.durable_lsn.0,
+            is_uncached: false,
+            discarded_lsn: snapshot.recent.discarded_lsn.0,
+        })
+    }
+
+    /// Returns `None` if the page needs the store, and `is_cache_only`.
+    async fn load_base(
+        &self,
+        snapshot: &PageSnapshot,
+        is_cache_only: bool,
+        start_time: Instant,
+        deadline: Instant,
+    ) -> Result<Option<PageContent>, Status> {
+        let page = snapshot.page;
         let base = match snapshot.find_base(&self.shared.page_cache) {
             Some(base) => {
                 let mut hot_pages = self.hot_pages.lock();
@@ -171,15 +270,10 @@ impl PageService {
                 hot_pages.push_back((snapshot.view.get_shard(), page));
                 base
             }
-            None if request.is_cache_only => {
-                return Ok(v1::GetPageResponse {
-                    is_uncached: true,
-                    ..Default::default()
-                });
-            }
+            None if is_cache_only => return Ok(None),
             None => {
                 // Boxed, so that reads that need no fetch do not hold its memory.
-                let load = Box::pin(self.loader.load_base(&snapshot, deadline));
+                let load = Box::pin(self.loader.load_base(snapshot, deadline));
                 let result = timeout_at(deadline, load).await;
                 let durations = &self.shared.metrics.uncached_read_duration_seconds;
                 durations.observe(start_time.elapsed().as_secs_f64());
@@ -189,21 +283,34 @@ impl PageService {
                     .map_err(|error| self.convert_store_error(snapshot.view.get_shard(), &error))?
             }
         };
-        // The listener charges the response as soon as this function returns it.
-        let admission = transport.admit_response(identity.into(), &extensions);
-        timeout_at(deadline, admission).await.map_err(|_| {
-            Status::resource_exhausted(format!(
-                "the client's unread responses have filled its share of the node's memory beyond the timeout of {timeout:?}"
-            ))
-        })?;
-        let (data, lsn) = snapshot.build_page(&base);
-        Ok(v1::GetPageResponse {
-            data,
-            lsn: lsn.0,
-            page_durable_lsn: snapshot.recent.durable_lsn.0,
-            is_uncached: false,
-            discarded_lsn: snapshot.recent.discarded_lsn.0,
-        })
+        Ok(Some(base))
+    }
+
+    /// Returns the whole page at `lsn` if `is_past`, and otherwise what it has inherited. `None` has the
+    /// meaning that it has for [`Self::load_base`].
+    async fn read_history(
+        &self,
+        snapshot: &PageSnapshot,
+        lsn: Lsn,
+        is_past: bool,
+        is_cache_only: bool,
+    ) -> Result<Option<Arc<[u8]>>, Status> {
+        require_history_format(&snapshot.catalog)?;
+        let source = Source {
+            catalog: snapshot.catalog.clone(),
+            spec: snapshot.spec,
+            shard: snapshot.view.get_shard(),
+        };
+        let (history, page_number) = (&self.history, snapshot.page.page_number);
+        let result = match is_past {
+            true => (history.read_past_delta(&source, lsn, page_number, is_cache_only)).await,
+            false => (history.read_inherited_delta(&source, lsn, page_number, is_cache_only)).await,
+        };
+        match result {
+            Ok(delta) => Ok(Some(delta)),
+            Err(HistoryError::Uncached) => Ok(None),
+            Err(error) => Err(history.convert_error(&source, &error).await),
+        }
     }
 
     fn list_hot_pages(&self) -> Vec<v1::HotPage> {
@@ -232,6 +339,12 @@ impl PageService {
     }
 }
 
+/// An owner of release 0.5.0 would never delete the layers.
+fn require_history_format(catalog: &Catalog) -> Result<(), Status> {
+    (catalog.require_format_level(FormatLevel::TAGGED))
+        .map_err(|error| Status::invalid_argument(error.to_string()))
+}
+
 fn parse_timeline(text: &str) -> Result<TimelineId, Status> {
     (text.parse()).map_err(|_| Status::invalid_argument("timeline is not 32 hexadecimal digits"))
 }
@@ -242,14 +355,50 @@ impl Pages for PageService {
         &self,
         request: Request<v1::GetPageRequest>,
     ) -> Result<Response<v1::GetPageResponse>, Status> {
-        let start_time = Instant::now();
-        let result = self.read_page(request).await;
-        let metrics = &self.shared.metrics;
-        metrics
-            .read_duration_seconds
-            .observe(start_time.elapsed().as_secs_f64());
-        metrics.read_errors.inc_by(result.is_err().into());
-        result.map(Response::new)
+        self.answer_read(request, false).await
+    }
+
+    async fn get_past_page(
+        &self,
+        request: Request<v1::GetPageRequest>,
+    ) -> Result<Response<v1::GetPageResponse>, Status> {
+        self.answer_read(request, true).await
+    }
+
+    async fn store_snapshot(
+        &self,
+        request: Request<v1::StoreSnapshotRequest>,
+    ) -> Result<Response<v1::StoreSnapshotResponse>, Status> {
+        self.authorize_expiry(&request)?;
+        let request = request.into_inner();
+        let (timeline, lsn) = (parse_timeline(&request.timeline)?, Lsn(request.lsn));
+        let lsns = self.send_command(|reply| Command::FindCheckpointLsns(vec![timeline], reply));
+        let is_checkpointed = lsns.await?.iter().any(|entry| entry.1 >= lsn);
+        let catalog = self.shared.catalog.get_catalog();
+        require_history_format(&catalog)?;
+        let source = (catalog.get_timeline(timeline).filter(|_| is_checkpointed))
+            .and_then(|spec| match spec.consumer {
+                ConsumerSpec::Shard(shard) => Some(Source {
+                    catalog,
+                    spec,
+                    shard,
+                }),
+                ConsumerSpec::External(_) => None,
+            })
+            .ok_or_else(|| {
+                Status::failed_precondition(format!(
+                    "page server {} owns no checkpoint of timeline {timeline} up to LSN {lsn}",
+                    self.shared.node
+                ))
+            })?;
+        match (self
+            .history
+            .store_snapshot(&source, lsn, request.accepts_lower))
+        .await
+        {
+            Ok(lsn) => Ok(Response::new(v1::StoreSnapshotResponse { lsn: lsn.0 })),
+            Err(error) => Err(self.history.convert_error(&source, &error).await),
+        }
     }
 
     async fn checkpoint_shard(
@@ -269,10 +418,7 @@ impl Pages for PageService {
         &self,
         request: Request<v1::GetCheckpointLsnsRequest>,
     ) -> Result<Response<v1::GetCheckpointLsnsResponse>, Status> {
-        match self.shared.context.transport.get_identity(&request)? {
-            Identity::Gateway(_) | Identity::LogNode(_) => {}
-            _ => self.authorize_peer(&request)?,
-        }
+        self.authorize_expiry(&request)?;
         let timelines = &request.get_ref().timelines;
         if timelines.len() > MAX_CHECKPOINT_LSN_COUNT {
             return Err(Status::invalid_argument(format!(

@@ -317,7 +317,10 @@ impl Worker {
             let is_purge_due = Instant::now() >= purge_time;
             let cleanup = async {
                 writer.delete_unused_objects().await?;
-                self.compact_runs(writer, is_purge_due).await
+                self.compact_runs(writer, is_purge_due).await?;
+                let (client, shard) = (&self.shared.catalog, self.id.shard);
+                let (store, catalog) = (client.get_store(), client.get_catalog());
+                Ok(store.delete_unused_layers(&catalog, shard, None).await?)
             };
             match cleanup.await {
                 Ok(()) if is_purge_due => purge_time = Instant::now() + PURGE_INTERVAL,

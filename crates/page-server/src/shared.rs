@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_core::{Generation, NodeId, ShardId};
 use walbroker_page_core::EXIT_PERMIT_TIMEOUT;
@@ -134,11 +135,23 @@ impl Shared {
         &self,
         task: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        match self.spawn_task(task).await {
-            Ok(value) => value,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The server has stopped, and closing its connections drops the caller.
-            Err(_) => std::future::pending().await,
-        }
+        run_on_runtime(&self.background, task).await
+    }
+}
+
+/// Aborts `task` when the caller is dropped.
+pub(crate) async fn run_on_runtime<T: Send + 'static>(
+    runtime: &Handle,
+    task: impl Future<Output = T> + Send + 'static,
+) -> T {
+    join_task(AbortOnDropHandle::new(runtime.spawn(task))).await
+}
+
+pub(crate) async fn join_task<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
+    match task.await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The server has stopped, and closing its connections drops the caller.
+        Err(_) => std::future::pending().await,
     }
 }

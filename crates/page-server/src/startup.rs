@@ -136,6 +136,7 @@ pub async fn run_page_server(
     };
     let (catalog, mut server, mut guard, generation) = started?;
     let (verifier, health) = (guard.get_verifier(), context.health.clone());
+    verifier.confirm_segment_reads();
     let guard_task = AbortOnDropHandle::new(background.spawn(async move {
         let set_condition = |cause, detail| health.set_condition(cause, detail);
         guard.run_checks(set_condition).await
@@ -179,7 +180,10 @@ pub async fn run_page_server(
         replay,
     };
     let event_loop = Server::new(shared.clone(), shard_settings, consumer, applied_log)?;
-    let service = PageService::new(shared, event_loop.get_command_sender());
+    let (_history_runtime, history_runtime) =
+        BackgroundRuntime::start("page-history", count_background_threads())?;
+    let commands = event_loop.get_command_sender();
+    let service = PageService::new(shared, commands, history_runtime, memory);
     let (health_service, inspections, _monitor_tasks) =
         HealthMonitor::start(&context, &settings.fleet, &settings.store, catalog.clone());
     server.set_routes(Routes::new(PagesServer::new(service)).add_service(health_service));

@@ -38,6 +38,8 @@ pub struct Branch {
     source_lsn: Lsn,
     /// See [`Branch::get_merge_range`].
     merge_lsn: Lsn,
+    /// Whether log below `first_lsn` has existed.
+    has_expired_log: bool,
 }
 
 define_message!(Branch {
@@ -48,6 +50,7 @@ define_message!(Branch {
     source_lsn = 5,
     merge_lsn = 6,
     unix_millis = 7,
+    has_expired_log = 8,
 });
 
 impl Branch {
@@ -79,7 +82,7 @@ impl Catalog {
     }
 
     /// Returns the creation and the change that one proposal needs for `fork`. It needs only the
-    /// parent's entry. `consumer` has the meaning that it has in a [`TimelineRequest`].
+    /// parent's entry. Without a `consumer`, the branch is in its parent's shard.
     pub fn plan_branch(
         &self,
         fork: Fork,
@@ -91,7 +94,7 @@ impl Catalog {
             tenant: parent.tenant,
             segment_size: parent.segment_size,
             start_lsn: parent.segment_size.round_down(fork.lsn),
-            consumer,
+            consumer: consumer.or(Some(parent.consumer)),
             ..TimelineRequest::new(fork.timeline)
         };
         Ok((request, Change::ForkTimeline(fork)))
@@ -142,6 +145,22 @@ impl Catalog {
         parts
     }
 
+    /// Returns `timeline`, or the ancestor that has written its byte before the readable `end_lsn`.
+    pub fn find_author(&self, timeline: TimelineId, end_lsn: Lsn) -> TimelineId {
+        let branches = self.iter_sources(timeline);
+        let branch = branches.take_while(|branch| end_lsn <= branch.fork_lsn);
+        branch.last().map_or(timeline, |branch| branch.source)
+    }
+
+    /// Returns whether `spec`, or an ancestor, has had log below its first readable LSN.
+    pub fn has_expired_log(&self, spec: &TimelineSpec) -> bool {
+        let lsn = self.get_archive_start_lsn(spec);
+        match self.get_branch(spec.id) {
+            Some(branch) => branch.has_expired_log || lsn > branch.first_lsn,
+            None => lsn > spec.start_lsn,
+        }
+    }
+
     /// Iterates over the entries of `timeline` and of the ancestors from which it inherits.
     fn iter_sources(&self, timeline: TimelineId) -> impl Iterator<Item = Branch> {
         let get_next = |branch: &Branch| self.get_branch(branch.source);
@@ -155,7 +174,11 @@ impl Catalog {
         consumer: Option<ConsumerSpec>,
     ) -> Result<TimelineSpec, CatalogError> {
         let parent = self.require_timeline(fork.parent)?;
-        let start_lsn = self.get_archive_start_lsn(&parent);
+        let is_shard = |consumer| matches!(consumer, ConsumerSpec::Shard(_));
+        let has_pages = consumer.is_none_or(is_shard);
+        // Only a pin keeps the parent's page snapshot, and a branch that inherits no byte has none.
+        let start_lsn = self.get_archive_start_lsn(&parent)
+            + u64::from(has_pages && self.has_expired_log(&parent));
         let child = TimelineSpec {
             id: fork.timeline,
             start_lsn: fork.lsn,
@@ -168,8 +191,8 @@ impl Catalog {
             Err(CatalogError::PostgresBranch(parent.id))
         } else if child.is_postgres() {
             Err(CatalogError::PostgresBranchId(fork.timeline))
-        } else if !matches!(consumer, Some(ConsumerSpec::External(_))) {
-            Err(CatalogError::PageServerBranch)
+        } else if has_pages && !(is_shard(parent.consumer) && child.consumer == parent.consumer) {
+            Err(CatalogError::PageServerBranch(parent.id))
         } else if fork.lsn < start_lsn {
             let lsn = fork.lsn;
             Err(CatalogError::ForkBeforeStart { lsn, start_lsn })
@@ -198,6 +221,7 @@ impl Catalog {
             source,
             source_lsn,
             merge_lsn: fork.lsn,
+            has_expired_log: self.has_expired_log(&parent),
         };
         self.tables.branches.insert(spec.id, branch);
         let parts = self.list_partial_owners(spec.id, segment_lsn..fork.lsn);

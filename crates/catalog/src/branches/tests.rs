@@ -116,7 +116,7 @@ fn commit_refuses_another_tenant_a_page_server_and_an_existing_timeline() {
                 consumer,
                 ..request
             },
-            CatalogError::PageServerBranch,
+            CatalogError::PageServerBranch(1.into()),
         ),
     ] {
         let creation = Change::CreateTimeline(catalog.place_timelines(&[request]).unwrap()[0]);

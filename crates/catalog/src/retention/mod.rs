@@ -94,6 +94,8 @@ pub enum ExpiryLimit {
     Hold { timeline: TimelineId, name: String },
     /// A branch that reads the log. If it is deleted, its own branches do.
     Branch(TimelineId),
+    /// A branch with a page server keeps its inherited log until a segment above the fork expires.
+    InheritedPages,
 }
 
 impl fmt::Display for ExpiryLimit {
@@ -105,6 +107,12 @@ impl fmt::Display for ExpiryLimit {
                 write!(
                     formatter,
                     "hold {name} of timeline {timeline} keeps the rest"
+                )
+            }
+            Self::InheritedPages => {
+                write!(
+                    formatter,
+                    "a branch with pages expires only beyond its fork"
                 )
             }
             Self::Branch(timeline) => {
@@ -229,6 +237,9 @@ impl Catalog {
                 (lsn, cause) = (to_boundary(limit_lsn), Some(limit));
             }
         }
+        if lsn > start_lsn && !can_have_snapshot(spec, lsn) {
+            (lsn, cause) = (start_lsn, Some(ExpiryLimit::InheritedPages));
+        }
         let expiry = Expiry {
             timeline: spec.id,
             lsn,
@@ -280,7 +291,10 @@ impl Catalog {
         let lsn = limit.map_or(expiry.lsn, |(lsn, _)| lsn.min(expiry.lsn));
         let lsn = spec.segment_size.round_down(lsn);
         let previous_lsn = self.get_archive_start_lsn(&spec);
-        if lsn > previous_lsn {
+        // The author has had a page snapshot stored at `expiry.lsn`, and at no lower LSN.
+        let has_snapshot = lsn == expiry.lsn && can_have_snapshot(&spec, lsn);
+        if lsn > previous_lsn && (has_snapshot || !matches!(spec.consumer, ConsumerSpec::Shard(_)))
+        {
             self.tables.archive_starts.insert(expiry.timeline, lsn);
             self.release_pins(&spec, previous_lsn);
         }
@@ -327,6 +341,12 @@ impl Catalog {
             }
         }
     }
+}
+
+/// A page snapshot belongs to the timeline that has written the byte before it, whose expiry and deletion
+/// decide how long it stays. Other consumers need none.
+fn can_have_snapshot(spec: &TimelineSpec, lsn: Lsn) -> bool {
+    lsn > spec.start_lsn || !matches!(spec.consumer, ConsumerSpec::Shard(_))
 }
 
 #[cfg(test)]

@@ -99,7 +99,12 @@ fn archive_start_never_falls() {
 
 #[test]
 fn first_of_a_hold_and_an_expiry_in_one_batch_wins() {
-    let catalog = create_catalog(None);
+    check_race_with_hold(create_catalog(Some(ConsumerSpec::NONE)), to_lsn(2));
+    // A page server has no snapshot at the hold.
+    check_race_with_hold(create_catalog(None), Lsn(0));
+}
+
+fn check_race_with_hold(catalog: Catalog, expected_lsn: Lsn) {
     let build_proposal = |id, change| Proposal {
         id,
         base_version: catalog.get_version(),
@@ -114,8 +119,11 @@ fn first_of_a_hold_and_an_expiry_in_one_batch_wins() {
         next.apply_batches(&[batch]).unwrap();
         (get_start_lsn(&next), decisions[1].clone())
     };
-    let applied = Decision::Applied(catalog.get_version().next());
-    assert_eq!(apply_proposals([&hold, &expiry]), (to_lsn(2), applied));
+    let decision = match expected_lsn {
+        Lsn(0) => Decision::Unchanged,
+        _ => Decision::Applied(catalog.get_version().next()),
+    };
+    assert_eq!(apply_proposals([&hold, &expiry]), (expected_lsn, decision));
     let (lsn, start_lsn) = (to_lsn(2) + 1, to_lsn(5));
     let refusal = Decision::Refused(CatalogError::HoldBeforeStart { lsn, start_lsn });
     assert_eq!(apply_proposals([&expiry, &hold]), (start_lsn, refusal));

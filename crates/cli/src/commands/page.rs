@@ -34,6 +34,9 @@ pub(crate) struct GetArguments {
     /// Wait until the page server has applied this LSN [default: the end of the committed log]
     #[arg(long, value_name = "LSN")]
     min_lsn: Option<Lsn>,
+    /// Print the page as it was at this LSN
+    #[arg(long, value_name = "LSN", conflicts_with = "min_lsn")]
+    lsn: Option<Lsn>,
     /// Print the page's bytes instead of a hexadecimal dump
     #[arg(long, conflicts_with = "json")]
     raw: bool,
@@ -69,7 +72,7 @@ async fn print_page(arguments: GetArguments) -> anyhow::Result<()> {
     } = arguments.target;
     let client = Client::connect_to_timeline(&settings, timeline).await?;
     let identity = client.get_transport().get_own_identity();
-    let min_lsn = match arguments.min_lsn {
+    let min_lsn = match arguments.lsn.or(arguments.min_lsn) {
         Some(lsn) => lsn,
         None if matches!(identity, Identity::Reader(_)) => bail!(
             "the certificate of {identity} may not ask the log nodes for the end of the log: pass --min-lsn"
@@ -77,9 +80,12 @@ async fn print_page(arguments: GetArguments) -> anyhow::Result<()> {
         None => client.get_reader().get_commit_lsn(timeline).await?,
     };
     let reader = client.create_page_reader();
-    let page = reader
-        .get_page(timeline, arguments.page, min_lsn, settings.timeout)
-        .await?;
+    let page = match arguments.lsn {
+        Some(lsn) => {
+            (reader.get_past_page(timeline, arguments.page, lsn, settings.timeout)).await?
+        }
+        None => (reader.get_page(timeline, arguments.page, min_lsn, settings.timeout)).await?,
+    };
     if arguments.raw {
         return write_output(&page.data);
     }

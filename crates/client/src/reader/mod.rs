@@ -133,6 +133,10 @@ impl LogReader {
             .map(drop)
     }
 
+    pub(crate) fn get_timeout(&self) -> Duration {
+        self.0.timeout
+    }
+
     pub(crate) fn get_feeds(&self) -> &FeedRegistry {
         &self.0.feeds
     }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
-use walbroker_catalog::{Catalog, Change, ConsumerSpec, ExpiryLimit, TimelineSpec};
+use tonic::transport::Channel;
+use walbroker_catalog::{Catalog, Change, ConsumerSpec, Expiry, ExpiryLimit, TimelineSpec};
 use walbroker_core::progress::Progress;
 use walbroker_core::{Lsn, NodeId, TimelineId};
-use walbroker_proto::v1::GetCheckpointLsnsRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
+use walbroker_proto::v1::{GetCheckpointLsnsRequest, StoreSnapshotRequest};
 use walbroker_proto::{Identity, Transport};
 
 use crate::{Client, ClientError};
@@ -76,6 +77,9 @@ impl Client {
             limit: limit.map(|limit| limit.to_string()),
         };
         if !is_dry_run && expiry.lsn > result.previous_lsn {
+            let (transport, timeout) = (self.get_transport(), self.get_reader().get_timeout());
+            let preparation = store_snapshots(transport, &catalog, vec![expiry], false, timeout);
+            preparation.await.remove(0).1?;
             client.commit_unconditionally(vec![change]).await?;
             let catalog = client.get_catalog();
             let spec = catalog.require_timeline(timeline)?;
@@ -157,9 +161,7 @@ pub async fn limit_to_checkpoints(
         }
     }
     let query_owner = async |(owner, request)| {
-        let address = &catalog.get_node(owner)?.address;
-        let channel = transport.create_lazy_channel(address, Identity::PageServer(owner));
-        let mut pages = PagesClient::new(channel.ok()?);
+        let mut pages = connect_to_page_server(transport, catalog, owner)?;
         let call = pages.get_checkpoint_lsns(request);
         let response = tokio::time::timeout(CHECKPOINT_QUERY_TIMEOUT, call).await;
         Some(response.ok()?.ok()?.into_inner().lsns)
@@ -174,4 +176,61 @@ pub async fn limit_to_checkpoints(
         Some((spec.id, progress))
     };
     timelines.into_iter().filter_map(limit_progress).collect()
+}
+
+/// Has the page snapshots stored that the `expiries` of shards' timelines need, and returns the expiries that
+/// may be committed, in order. With `accepts_lower`, one may end at the snapshot of an earlier call.
+pub async fn store_snapshots(
+    transport: &Transport,
+    catalog: &Catalog,
+    expiries: Vec<Expiry>,
+    accepts_lower: bool,
+    timeout: Duration,
+) -> Vec<(TimelineId, Result<Expiry, ClientError>)> {
+    let mut owners = BTreeMap::new();
+    let calls = expiries.into_iter().map(|expiry| {
+        let (timeline, owner) = (expiry.timeline, catalog.get_consumer_node(expiry.consumer));
+        let owner = owner.filter(|_| matches!(expiry.consumer, ConsumerSpec::Shard(_)));
+        let pages = owner.and_then(|owner| {
+            let connect = || connect_to_page_server(transport, catalog, owner);
+            owners.entry(owner).or_insert_with(connect).clone()
+        });
+        let call = async move {
+            let ConsumerSpec::Shard(_) = expiry.consumer else {
+                return Ok(expiry);
+            };
+            let request = StoreSnapshotRequest {
+                timeline: timeline.to_string(),
+                lsn: expiry.lsn.0,
+                accepts_lower,
+            };
+            let mut pages = pages.ok_or(ClientError::NoCheckpoint(timeline))?;
+            let cause = match tokio::time::timeout(timeout, pages.store_snapshot(request)).await {
+                Ok(Ok(response)) => {
+                    let lsn = Lsn(response.get_ref().lsn).min(expiry.lsn);
+                    return Ok(Expiry { lsn, ..expiry });
+                }
+                Ok(Err(status)) => status.message().to_owned(),
+                Err(_) => format!("it takes over {timeout:?} and continues, so repeat the call"),
+            };
+            Err(ClientError::NoSnapshot {
+                timeline,
+                lsn: expiry.lsn,
+                cause,
+            })
+        };
+        async move { (timeline, call.await) }
+    });
+    let calls = Vec::from_iter(calls);
+    join_all(calls).await
+}
+
+fn connect_to_page_server(
+    transport: &Transport,
+    catalog: &Catalog,
+    node: NodeId,
+) -> Option<PagesClient<Channel>> {
+    let address = &catalog.get_node(node)?.address;
+    let channel = transport.create_lazy_channel(address, Identity::PageServer(node));
+    Some(PagesClient::new(channel.ok()?))
 }

@@ -12,7 +12,7 @@ use walbroker_proto::gateway::Failure;
 use walbroker_proto::v1::retention_client::RetentionClient;
 use walbroker_proto::{Identity, format_error_chain};
 
-pub use self::expiry::{ExpiryResult, limit_to_checkpoints};
+pub use self::expiry::{ExpiryResult, limit_to_checkpoints, store_snapshots};
 pub use self::policies::PolicyPreview;
 pub use self::times::TimeLsn;
 pub(crate) use self::times::to_unix_millis;

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use walbroker_catalog::{Catalog, Change, Expiry, TimelineSpec};
-use walbroker_client::internal::{Clock, limit_to_checkpoints};
+use walbroker_client::internal::{Clock, limit_to_checkpoints, store_snapshots};
 use walbroker_core::TimelineId;
 use walbroker_log_node_core::LogNode;
 use walbroker_retention_core::{AgeCheck, AgeSchedule};
@@ -20,6 +20,8 @@ pub(super) const MAX_TIMELINES_PER_ROUND: usize = 1024;
 const MAX_PARALLEL_SEARCHES: usize = 16;
 /// The schedule raises it to the timeline's check interval.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A page snapshot that takes longer permits its expiry at the timeline's next check.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The result of [`Retention::check_timelines`].
 #[derive(Default)]
@@ -77,7 +79,19 @@ impl Retention {
         catalog: &Catalog,
         timelines: Vec<(TimelineSpec, Duration)>,
     ) -> anyhow::Result<Vec<(TimelineId, Duration)>> {
-        let round = self.check_timelines(catalog, timelines).await?;
+        let mut round = self.check_timelines(catalog, timelines).await?;
+        let expiries = std::mem::take(&mut round.expiries);
+        for (timeline, result) in
+            store_snapshots(&self.transport, catalog, expiries, true, SNAPSHOT_TIMEOUT).await
+        {
+            match result {
+                Ok(expiry) => round.expiries.push(expiry),
+                Err(error) => {
+                    tracing::info!(%error, "an expiry waits for a page snapshot");
+                    round.failed_timelines.push(timeline);
+                }
+            }
+        }
         if let Some(timeline) = round.failed_timelines.first() {
             let count = round.failed_timelines.len();
             tracing::warn!(%timeline, count, "cannot expire log: the store or a page server does not answer");

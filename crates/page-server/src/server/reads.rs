@@ -63,7 +63,8 @@ impl Server {
         match self.shards.find_page(&spec, page_number, read.min_lsn) {
             PageLookup::Ready(view, recent) => Ok(Some(PageSnapshot {
                 view: view.clone(),
-                tenant: spec.tenant,
+                catalog: self.shards.get_catalog().clone(),
+                spec,
                 page: read.page,
                 recent,
             })),

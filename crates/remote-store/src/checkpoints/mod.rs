@@ -7,6 +7,7 @@
 mod batch;
 mod block;
 mod completeness;
+mod layers;
 mod list_budget;
 mod manifest;
 mod manifest_retention;
@@ -29,6 +30,7 @@ mod writer;
 
 pub use batch::PageBatch;
 pub use block::PageKey;
+pub use layers::{LayerWriter, StoredLayer};
 pub use list_budget::PageListBudget;
 pub use manifest::Claimant;
 pub use page_content::PageContent;

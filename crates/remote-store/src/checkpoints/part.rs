@@ -37,8 +37,6 @@ impl Serialize for ByteString<'_> {
 pub(super) struct PartBuilder {
     index: PartIndex,
     data: Vec<u8>,
-    /// Whether the shard has no older run.
-    is_base: bool,
     merger: Box<DeltaMerger>,
     /// The pages of the unfinished block, each with its range in `block_deltas`.
     block_pages: Vec<(PageKey, Range<usize>)>,
@@ -50,14 +48,13 @@ pub(super) struct PartBuilder {
 }
 
 impl PartBuilder {
-    pub(super) fn new(number: u32, is_base: bool, buffer: Vec<u8>) -> Self {
+    pub(super) fn new(number: u32, buffer: Vec<u8>) -> Self {
         Self {
             index: PartIndex {
                 number,
                 ..PartIndex::default()
             },
             data: buffer,
-            is_base,
             merger: Box::default(),
             block_pages: Vec::new(),
             block_deltas: Vec::new(),
@@ -70,8 +67,7 @@ impl PartBuilder {
     /// Adds a page above all added ones, from its `deltas`, oldest first. See [`PageVersion::lsn`].
     pub(super) fn add_page<'a>(&mut self, page: PageKey, lsn: Lsn, deltas: impl Deltas<'a>) {
         let start = self.block_deltas.len();
-        self.merger
-            .merge_deltas(deltas, self.is_base, &mut self.block_deltas);
+        self.merger.merge_deltas(deltas, &mut self.block_deltas);
         let range = start..self.block_deltas.len();
         let version = PageVersion {
             page_number: page.page_number,

@@ -4,8 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use walbroker_core::{Lsn, ShardId, TimelineId};
+use walbroker_page_core::Layer;
 
 use super::block::PageKey;
+use super::layers::format_layer_key;
 use super::list_budget::ListReservation;
 use super::page_list::{PackedLists, PageList};
 use super::timeline_table::{TimelineEntry, TimelineTable};
@@ -34,6 +36,9 @@ pub(super) const SPARSE_INDEX_ENVELOPE: Envelope = Envelope {
 pub(super) struct RunId {
     pub(super) claim: u64,
     pub(super) sequence: u64,
+    /// Set if the run holds past pages, and is in no manifest.
+    #[serde(skip)]
+    pub(super) layer: Option<Layer>,
 }
 
 impl RunId {
@@ -42,6 +47,13 @@ impl RunId {
     }
 
     pub(super) fn format_part_key(self, shard: ShardId, part: u32) -> String {
+        if let Some(layer) = self.layer {
+            return format!(
+                "{}-{}-{part}",
+                format_layer_key(shard, layer),
+                self.sequence
+            );
+        }
         format!(
             "{}{}-{}-{part}",
             Self::format_prefix(shard),
@@ -55,6 +67,7 @@ impl RunId {
         Some(Self {
             claim: numbers.next()?.parse().ok()?,
             sequence: numbers.next()?.parse().ok()?,
+            layer: None,
         })
     }
 }

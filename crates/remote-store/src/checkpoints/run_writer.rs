@@ -266,7 +266,7 @@ impl RunWriter {
         while let Some(result) = self.uploads.try_join_next() {
             self.record_upload(result)?;
         }
-        let builder = PartBuilder::new(self.part_count, self.is_base, buffer);
+        let builder = PartBuilder::new(self.part_count, buffer);
         self.part_count += 1;
         Ok(Part {
             builder,

@@ -495,7 +495,7 @@ proptest! {
     ) {
         let mut delta = PageDelta::default();
         delta.push_patch(5, &data);
-        let mut builder = PartBuilder::new(0, false, Vec::new());
+        let mut builder = PartBuilder::new(0, Vec::new());
         let page = create_key(0, 1);
         builder.add_page(page, Lsn(1), [delta.as_bytes()].into_iter());
         let (run_index, lists) = build_index(vec![builder.finish_part().0], vec![ReplayPosition::default()]);

@@ -142,6 +142,7 @@ impl ShardWriter {
             next_run: RunId {
                 claim,
                 sequence: rand::random::<u32>().into(),
+                layer: None,
             },
             is_current: true,
         };

@@ -55,6 +55,7 @@ define_scenario_tests! {
     clients_of_gateways_lose_and_repeat_no_record: "gateway-loss",
     #[ignore] compressed_segments_keep_the_promises_under_random_faults: "compressed-segments",
     #[ignore] branches_keep_their_bytes_under_random_faults: "branches",
+    #[ignore] branches_keep_their_pages_under_random_faults: "branch-pages",
     #[ignore] log_expires_safely_under_random_faults: "retention",
     #[ignore] stalls_are_measured_when_a_whole_rack_fails: "rack-loss",
     #[ignore] timelines_wake_and_are_created_while_a_zone_fails: "region-slice",

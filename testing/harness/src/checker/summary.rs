@@ -91,6 +91,7 @@ fn build_client_report(evidence: &Evidence, Tally { counts, delays, .. }: &Tally
         branch_read_p50_ms: delays[Delay::BranchRead].get_quantile_ms(0.5),
         branch_read_p99_ms: delays[Delay::BranchRead].get_quantile_ms(0.99),
         inherited_bytes_read: counts[Count::InheritedBytesRead],
+        branch_page_reads: counts[Count::BranchPageReads],
         log_reads: counts[Count::LogReads],
         page_reads: counts[Count::PageReads],
         reads_failed: counts[Count::FailedReads],

@@ -27,6 +27,7 @@ pub(super) enum Count {
     ExpiredBytes,
     Branches,
     InheritedBytesRead,
+    BranchPageReads,
     SourceChanges,
     SourceChangesOutsideFaults,
     SourceRebalances,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
-use walbroker_client::{Client, ClientError, LogReader, PageReader, Refusal};
+use walbroker_client::{Client, ClientError, LogReader, Page, PageReadError, PageReader, Refusal};
 use walbroker_core::{Lsn, TimelineId};
 
 use super::TimelineIndex;
@@ -51,19 +51,39 @@ impl Readers {
         page_number: u32,
         min_lsn: Lsn,
     ) -> ReadResult {
-        match self
-            .pages
-            .get_page(timeline, page_number, min_lsn, READ_TIMEOUT)
-            .await
-        {
-            Ok(page) => ReadResult::Page {
-                page_number,
-                min_lsn,
-                lsn: page.lsn,
-                checksum: compute_checksum(&page.data),
-            },
-            Err(error) => ReadResult::PageFailed(error.to_string()),
-        }
+        let read = (self.pages).get_page(timeline, page_number, min_lsn, READ_TIMEOUT);
+        describe_page(page_number, min_lsn, read.await)
+    }
+
+    /// The result has the requested `lsn`, whichever the server has named.
+    pub(crate) async fn read_past_page(
+        &self,
+        timeline: TimelineId,
+        page_number: u32,
+        lsn: Lsn,
+    ) -> ReadResult {
+        let read = (self.pages).get_past_page(timeline, page_number, lsn, READ_TIMEOUT);
+        describe_page(
+            page_number,
+            lsn,
+            read.await.map(|page| Page { lsn, ..page }),
+        )
+    }
+}
+
+fn describe_page(
+    page_number: u32,
+    min_lsn: Lsn,
+    result: Result<Page, PageReadError>,
+) -> ReadResult {
+    match result {
+        Ok(page) => ReadResult::Page {
+            page_number,
+            min_lsn,
+            lsn: page.lsn,
+            checksum: compute_checksum(&page.data),
+        },
+        Err(error) => ReadResult::PageFailed(error.to_string()),
     }
 }
 

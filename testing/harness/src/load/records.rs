@@ -136,8 +136,24 @@ impl Frame {
     }
 }
 
-/// Returns what the branch `number` appends in `range`. No two branches agree on it.
-pub(crate) fn generate_branch_bytes(number: u32, range: Range<Lsn>) -> Vec<u8> {
-    let lsns = range.start.0..range.end.0;
-    lsns.map(|lsn| mix_seed(number.into(), lsn) as u8).collect()
+/// Returns what the branch `number` appends in `range`. No two branches agree on it. With a `page_count`,
+/// it is a part of a sequence of updates, which forks and appends split at any byte.
+pub(crate) fn generate_branch_bytes(number: u32, page_count: u32, range: Range<Lsn>) -> Vec<u8> {
+    const RECORD_BYTES: u64 = 100;
+    let generate_bytes =
+        |lsns: Range<u64>| Vec::from_iter(lsns.map(|lsn| mix_seed(number.into(), lsn) as u8));
+    if page_count == 0 {
+        return generate_bytes(range.start.0..range.end.0);
+    }
+    let (first_index, mut log) = (range.start.0 / RECORD_BYTES, Vec::new());
+    for index in first_index..range.end.0.div_ceil(RECORD_BYTES) {
+        let (lsn, seed) = (index * RECORD_BYTES, mix_seed((!number).into(), index));
+        let record = page::Record::Update {
+            page_number: seed as u32 % page_count,
+            offset: ((seed >> 32) % (PAGE_SIZE as u64 - RECORD_BYTES)) as u16,
+            data: &generate_bytes(lsn + RECORD_OVERHEAD_BYTES as u64..lsn + RECORD_BYTES),
+        };
+        (record.encode_into(&mut log)).expect("the data lies inside a page");
+    }
+    log[(range.start.0 % RECORD_BYTES) as usize..][..(range.end - range.start) as usize].to_vec()
 }

@@ -77,6 +77,7 @@ pub struct ClientReport {
     pub branch_read_p50_ms: Option<f64>,
     pub branch_read_p99_ms: Option<f64>,
     pub inherited_bytes_read: u64,
+    pub branch_page_reads: u64,
     pub log_reads: u64,
     pub page_reads: u64,
     pub reads_failed: u64,

@@ -127,9 +127,13 @@ impl<'a> BranchRun<'a> {
                 let byte_count = random.random_range(1..=MAX_APPEND_BYTES);
                 writer = self.append_bytes(branch, writer, byte_count).await.ok();
                 self.read_branch(branch, false).await;
+                self.read_pages(branch, random).await;
             }
         }
         sleep_until(end_time).await;
+        while !self.read_pages(branch, random).await {
+            sleep(POLL_INTERVAL).await;
+        }
         poll_until(async || self.read_branch(branch, true).await).await;
         let catalog = client.get_catalog_client();
         poll_until(async || catalog.delete_timelines(&[branch.id]).await.is_ok()).await;
@@ -164,7 +168,8 @@ impl<'a> BranchRun<'a> {
             false => None,
         };
         let point = requested_lsn.map_or(ForkPoint::End, ForkPoint::Lsn);
-        let request = BranchRequest::new(self.get_branch_id(number), parent.id, point);
+        let mut request = BranchRequest::new(self.get_branch_id(number), parent.id, point);
+        request.consumer.take_if(|_| self.settings.pages > 0);
         let fork_lsn = loop {
             match client.create_branch(request).await {
                 Ok(created) => break created.fork_lsn,
@@ -203,9 +208,37 @@ impl<'a> BranchRun<'a> {
             writer.get_commit_lsn(),
             branch.number.expect("it is a branch"),
         );
-        let data = generate_branch_bytes(number, lsn..lsn + byte_count);
+        let data = generate_branch_bytes(number, self.settings.pages, lsn..lsn + byte_count);
         self.record_step(branch, BranchStep::Acknowledged(writer.append(data).await?));
         Ok(writer)
+    }
+
+    /// Reads a page at the end of the committed log and at a retained LSN, and returns whether both have succeeded.
+    async fn read_pages(&self, branch: Member<'_>, random: &mut SmallRng) -> bool {
+        if self.settings.pages == 0 {
+            return true;
+        }
+        let (start_time, page_number) = (get_time(), random.random_range(0..self.settings.pages));
+        let Ok(end_lsn) = self.readers.log.get_commit_lsn(branch.id).await else {
+            return false;
+        };
+        let past_lsn = self.coordinator.draw_lsn(branch.id, random).await;
+        let results = tokio::join!(
+            self.readers.read_page(branch.id, page_number, end_lsn),
+            self.readers
+                .read_past_page(branch.id, page_number, past_lsn)
+        );
+        let mut is_success = true;
+        for result in <[_; 2]>::from(results) {
+            is_success &= matches!(result, ReadResult::Page { .. });
+            let read = Read {
+                latency: get_time() - start_time,
+                is_final: false,
+                result,
+            };
+            self.record_step(branch, BranchStep::Read(read));
+        }
+        is_success
     }
 
     /// Reads up to the end of the committed log, and returns whether that has succeeded.

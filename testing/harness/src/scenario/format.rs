@@ -86,6 +86,9 @@ pub struct Branches {
     /// written, held or branched.
     #[serde(default, with = "humantime_serde")]
     pub append_interval: Option<Duration>,
+    /// Each branch has its parent's page server, appends updates of this many pages, and has those read.
+    #[serde(default)]
+    pub pages: u32,
 }
 
 /// How log expires during a scenario.

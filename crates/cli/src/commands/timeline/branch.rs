@@ -29,6 +29,9 @@ pub(crate) struct Arguments {
     /// Node id of a program that consumes the branch's log [default: no consumer]
     #[arg(long, value_name = "ID", value_parser = ConsumerSpec::parse_external_id)]
     external_consumer: Option<NodeId>,
+    /// Give the branch its parent's page server and pages
+    #[arg(long, conflicts_with = "external_consumer")]
+    pages: bool,
     #[command(flatten)]
     client: ClientSettings,
     #[command(flatten)]
@@ -49,7 +52,7 @@ pub(super) async fn create_branch(arguments: Arguments) -> anyhow::Result<()> {
         timeline,
         parent,
         point: point.unwrap_or(ForkPoint::End),
-        consumer: consumer.or(Some(ConsumerSpec::NONE)),
+        consumer: consumer.or((!arguments.pages).then_some(ConsumerSpec::NONE)),
     };
     let result = match arguments.gateways.connect_route(&arguments.client).await? {
         Route::Gateway(client) => client.create_branch(request).await,

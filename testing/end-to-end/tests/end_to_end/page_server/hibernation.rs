@@ -8,7 +8,7 @@ use crate::support::wait_until;
 
 const SECOND_SERVER: NodeName = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID + 1));
 
-async fn wait_until_asleep(fixture: &Fixture) {
+pub(super) async fn wait_until_asleep(fixture: &Fixture) {
     for name in [FIRST_SERVER, SECOND_SERVER] {
         let node = fixture.cluster.get_node(name);
         wait_until("no timeline is awake", async || {

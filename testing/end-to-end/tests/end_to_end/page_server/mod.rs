@@ -7,6 +7,7 @@ mod failed_listings;
 mod fixture;
 mod followers;
 mod hibernation;
+mod history;
 mod reads;
 mod restarts;
 mod shard_moves;

@@ -38,6 +38,7 @@ fn expect_branch_violations(expected: &[ViolationKind], modify: impl FnOnce(&mut
             let fork_lsn = log.len() as u64;
             log.extend(generate_branch_bytes(
                 number,
+                0,
                 Lsn(fork_lsn)..Lsn(fork_lsn + 50),
             ));
             let result = ReadResult::Log {

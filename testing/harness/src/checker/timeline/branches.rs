@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use walbroker_core::Lsn;
+use walbroker_page_core::{PAGE_SIZE, Record, RecordDecoder};
 
 use super::TimelineCheck;
 use crate::checker::ViolationKind::{self, *};
@@ -43,6 +44,23 @@ fn find_acknowledged_lsn(steps: &Steps, time: Micros) -> Lsn {
         _ => None,
     });
     lsns.max().unwrap_or_default()
+}
+
+/// Decodes the whole `log`, because a branch's first bytes may complete a record of its parent.
+fn compute_page_checksum(log: &[u8], expected_number: u32) -> u32 {
+    let mut page = [0; PAGE_SIZE];
+    RecordDecoder::default().decode_chunk(log, |record, _| {
+        if let Record::Update {
+            page_number,
+            offset,
+            data,
+        } = record
+            && page_number == expected_number
+        {
+            page[offset.into()..][..data.len()].copy_from_slice(data);
+        }
+    });
+    compute_checksum(&page)
 }
 
 impl TimelineCheck<'_> {
@@ -133,6 +151,22 @@ impl TimelineCheck<'_> {
                 self.tally.delays[Delay::BranchRead].add_sample(read.latency);
                 self.tally.counts[Count::InheritedBytesRead] += (fork_lsn - lsn).min(byte_count);
             }
+            ReadResult::Page {
+                page_number,
+                min_lsn,
+                lsn,
+                checksum,
+            } => {
+                let log = self.generate_branch_log(number, Lsn(0)..lsn);
+                let expected = log.map(|log| compute_page_checksum(&log, page_number));
+                if lsn < min_lsn || expected != Some(checksum) {
+                    let cause = format_args!(
+                        "differs from its model in page {page_number} at LSN {lsn}, for min_lsn {min_lsn}"
+                    );
+                    self.add_branch_violation(WrongPage, number, cause);
+                }
+                self.tally.counts[Count::BranchPageReads] += 1;
+            }
             ReadResult::Expired { lsn, start_lsn }
                 if start_lsn <= lsn
                     || held_lsn.is_some_and(|held_lsn| held_lsn < start_lsn)
@@ -154,10 +188,12 @@ impl TimelineCheck<'_> {
     /// Returns `range` of a branch, or `None` if its ancestors never had it.
     fn generate_branch_log(&mut self, number: u32, mut range: Range<Lsn>) -> Option<Vec<u8>> {
         let (mut parts, mut owner) = (Vec::new(), Some(number));
+        let settings = self.run.plan.scenario.branches.as_ref();
+        let page_count = settings.map_or(0, |settings| settings.pages);
         while let Some(number) = owner {
             let (parent, fork_lsn) = find_origin(self.evidence.branches.get(&number)?)?;
             let lsn = fork_lsn.clamp(range.start, range.end);
-            parts.push(generate_branch_bytes(number, lsn..range.end));
+            parts.push(generate_branch_bytes(number, page_count, lsn..range.end));
             (owner, range.end) = (parent, lsn);
         }
         if !range.is_empty() {
