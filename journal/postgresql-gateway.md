@@ -20,8 +20,19 @@ were compared by argument.
 
 The same two messages then gave `postgres list`, and the signal for a waiting gateway. A finding needs two replicas, since one may be cut off.
 
-Two cases remain that no node can tell apart. A stopped primary that starts while nothing reaches it looks like one that is still stopped. A timeline whose last
-writer was an `ingest` of 0.5.0 may be running or stopped, and counts as stopped: otherwise every sleeping database would be critical after the upgrade.
+At first, two cases counted as stopped, so health was `ok` while commits hung: a stopped primary that starts while nothing reaches it, and a timeline whose last
+writer was an `ingest` of 0.5.0. No node can tell either from a stopped database. These options were compared by argument.
+
+| Option | Verdict |
+|---|---|
+| Call them `absent` | Every sleeping database would be critical after the upgrade. |
+| The module reports to the fleet | It alone knows of a primary at a new address. But it would need a certificate and a route, and the missing route is the fault. |
+| **`stopped` needs evidence, and otherwise health is `unknown`** | Chosen. A refused connection shows that no commit waits at that address, and a timeout shows nothing. |
+
+A gateway therefore reports a refusal like a stream, each second, and stops 3 s after the last one, because a connection attempt can hang for 30 s. The catalog's
+entry says whether such reports are due, so that survives restarts. A watched stopped database now costs its replicas a report a second, and a host that turns machines
+off must run `postgres remove`. The unknown timelines have their own sample of 64, or those of an upgrade would hide a critical one. A primary at another address remains
+a known issue.
 
 My first version listed every absent timeline at each inspection. That decodes a hibernating record for each, on the event loop, exactly when a pool has
 failed. It now stops at the 64 that a report holds.

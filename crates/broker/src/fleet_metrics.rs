@@ -97,6 +97,7 @@ impl FleetMetrics {
             let no_quorum_count: u64 = counts.sum();
             self.timelines_without_quorum.set(no_quorum_count as i64);
             let absences = results.iter().flat_map(|health| &health.absent_ingestions);
+            let absences = absences.filter(|(_, absence)| !absence.is_uncertain);
             let labels = absences.map(|(timeline, absence)| {
                 [
                     ("timeline", timeline.to_string()),

@@ -162,6 +162,9 @@ define_causes! {
     IncompleteView, "incomplete_view", Unknown,
     "the broker's view is incomplete",
     "Wait a few seconds. If this lasts, run `walbroker status`, which also reads the catalog.";
+    IngestUnknown, "ingest_unknown", Unknown,
+    "nothing reports on a PostgreSQL primary's WAL or confirms that the primary is down, so its commits may wait",
+    "Start a gateway of its pool or its `walbroker postgres ingest`, or restore their route to the server. If a stopped database has given up its address, run `walbroker postgres remove`.";
     RateLimited, "rate_limited", Ok,
     "commits are slowed to a rate limit",
     "Lower the tenant's load, or raise its limit with `walbroker limit set`.";

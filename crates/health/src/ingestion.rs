@@ -7,7 +7,7 @@ use walbroker_core::TimelineId;
 
 use super::{Cause, Finding};
 
-/// The timelines that one report lists, besides the requested ones.
+/// The timelines that one report lists for each of the two causes, besides the requested ones.
 pub const MAX_ABSENT_INGESTION_COUNT: usize = 64;
 const MAX_NAMED_COUNT: usize = 5;
 
@@ -21,6 +21,8 @@ pub struct AbsentIngestion {
     pub database: Option<String>,
     /// `None` if no process reports on the timeline.
     pub error: Option<String>,
+    /// Whether the primary may be stopped, or streamed by a process that sends no reports.
+    pub is_uncertain: bool,
 }
 
 /// Returns the timelines that enough replicas list.
@@ -33,17 +35,32 @@ pub(super) fn confirm_absences<'a>(
     }
     answers.retain(|_, absences| absences.len() >= MIN_REPLICA_COUNT);
     let select_absence = |(timeline, absences): (_, Vec<&AbsentIngestion>)| {
+        let certain_count = absences.iter().filter(|it| !it.is_uncertain).count();
         let absence = absences.into_iter().max_by_key(|absence| &absence.error)?;
-        Some((timeline, absence.clone()))
+        let absence = AbsentIngestion {
+            is_uncertain: certain_count < MIN_REPLICA_COUNT,
+            ..absence.clone()
+        };
+        Some((timeline, absence))
     };
     answers.into_iter().filter_map(select_absence).collect()
 }
 
-/// Names the first of `absences`, and the error of the very first.
+/// Returns one finding for the certain `absences`, and one for the others.
 pub(super) fn diagnose_absences(
     absences: &BTreeMap<TimelineId, AbsentIngestion>,
-) -> Option<Finding> {
-    let (_, first) = absences.first_key_value()?;
+) -> impl Iterator<Item = Finding> {
+    let (uncertain, certain): (Vec<_>, _) = absences.iter().partition(|(_, it)| it.is_uncertain);
+    let findings = [
+        build_finding(Cause::IngestAbsent, &certain),
+        build_finding(Cause::IngestUnknown, &uncertain),
+    ];
+    findings.into_iter().flatten()
+}
+
+/// Names the first of `absences`, and the error of the very first.
+fn build_finding(cause: Cause, absences: &[(&TimelineId, &AbsentIngestion)]) -> Option<Finding> {
+    let (_, first) = absences.first()?;
     let names = absences
         .iter()
         .map(|(timeline, absence)| match &absence.database {
@@ -59,5 +76,5 @@ pub(super) fn diagnose_absences(
             absences.len() - MAX_NAMED_COUNT
         ));
     }
-    Some(Finding::new(Cause::IngestAbsent, names.join("; ")))
+    Some(Finding::new(cause, names.join("; ")))
 }

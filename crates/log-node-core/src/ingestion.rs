@@ -2,11 +2,12 @@
 //!
 //! A timeline needs one unless it is sealed, or its last opening has recorded a clean shutdown. Both
 //! are in the replica's metadata, so the answer outlasts a restart, and wakes no hibernating replica.
+//! A primary can start again at any time, so the gateways must keep confirming a shutdown.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use walbroker_catalog::TimelineSpec;
+use walbroker_catalog::{Catalog, TimelineSpec};
 use walbroker_core::protocol::{
     IngestionCondition, IngestionReport, IngestionState, IngestionStatus,
     MAX_INGESTION_ERROR_BYTES, ReplyBody, Response, SessionRole,
@@ -22,12 +23,15 @@ use crate::{LogNode, SessionId};
 
 #[derive(Debug)]
 struct Entry {
-    /// The last report of a stream, or else the entry's creation.
-    streaming_time: Instant,
+    /// The last report of a stream or of a stopped primary, or else the entry's creation.
+    confirmation_time: Instant,
     last_report: Option<(Instant, SessionId, IngestionReport)>,
+    /// Whether a review has found [`IngestionState::Unknown`] since the last vote, report or catalog change.
+    is_uncertain: bool,
 }
 
-/// Has an entry for each timeline that may need ingestion, so a stopped database costs nothing.
+/// Has an entry for each timeline that may need ingestion, so a stopped database that no process
+/// watches costs nothing.
 #[derive(Debug, Default)]
 pub(crate) struct IngestionTable {
     entries: BTreeMap<TimelineId, Entry>,
@@ -37,10 +41,12 @@ impl IngestionTable {
     /// Starts the timeout of `spec`, unless it runs. Called for each catalog change and each vote.
     pub(crate) fn expect_ingestion(&mut self, now: Instant, spec: &TimelineSpec) {
         if spec.is_postgres() {
-            self.entries.entry(spec.id).or_insert(Entry {
-                streaming_time: now,
+            let entry = self.entries.entry(spec.id).or_insert(Entry {
+                confirmation_time: now,
                 last_report: None,
+                is_uncertain: false,
             });
+            entry.is_uncertain = false;
         }
     }
 }
@@ -70,22 +76,31 @@ impl Context {
             .then(|| self.find_streaming_session(spec.id).is_some())
     }
 
-    fn build_ingestion_status(&self, timeline: TimelineId, acceptor: &Acceptor) -> IngestionStatus {
+    fn build_ingestion_status(
+        &self,
+        catalog: Option<&Catalog>,
+        timeline: TimelineId,
+        acceptor: &Acceptor,
+    ) -> IngestionStatus {
         let report = self.find_ingestion_report(timeline).map(|entry| entry.1);
         let kind = acceptor.writer_promise.writer.map(|id| id.get_kind());
-        let state = match report.map(|report| &report.condition) {
+        let has_gateways = || {
+            let database = catalog.and_then(|catalog| catalog.find_database(timeline));
+            database.is_some_and(|database| database.server.is_some())
+        };
+        let state = match (report.map(|report| &report.condition), kind) {
             _ if acceptor.promise.term.is_sealed() => IngestionState::Sealed,
-            Some(IngestionCondition::Streaming(_)) => IngestionState::Streaming,
-            // An `ingest` of version 0.5.0 was a generic writer, and recorded no shutdown.
-            None | Some(IngestionCondition::Unreachable(_))
-                if matches!(
-                    kind,
-                    Some(WriterKind::StoppedPostgres | WriterKind::Generic)
-                ) =>
-            {
-                IngestionState::Stopped
-            }
-            _ => IngestionState::Absent,
+            (Some(IngestionCondition::Streaming(_)), _) => IngestionState::Streaming,
+            (Some(IngestionCondition::Failed(_)), _)
+            | (_, None | Some(WriterKind::Postgres { .. })) => IngestionState::Absent,
+            (Some(IngestionCondition::Down(_)), _) => IngestionState::Stopped,
+            // `postgres ingest` is stopped together with its primary.
+            (None, Some(WriterKind::StoppedPostgres)) if !has_gateways() => IngestionState::Stopped,
+            // An `ingest` of version 0.5.0 is a generic writer, and records neither a stream nor a shutdown.
+            (
+                None | Some(IngestionCondition::Unreachable(_)),
+                Some(WriterKind::StoppedPostgres | WriterKind::Generic),
+            ) => IngestionState::Unknown,
         };
         IngestionStatus {
             state,
@@ -100,13 +115,13 @@ impl LogNode {
         &self,
         timeline: TimelineId,
     ) -> Option<(TimelineSpec, IngestionStatus)> {
-        let context = &self.context;
+        let (context, catalog) = (&self.context, self.applied_catalog.as_ref());
         if let Some(replica) = self.replicas.get_replica(timeline) {
-            let status = context.build_ingestion_status(timeline, &replica.acceptor);
+            let status = context.build_ingestion_status(catalog, timeline, &replica.acceptor);
             return Some((replica.spec, status));
         }
         let metadata = self.hibernating.get_record(timeline)?.decode_metadata();
-        let status = context.build_ingestion_status(timeline, &metadata.acceptor);
+        let status = context.build_ingestion_status(catalog, timeline, &metadata.acceptor);
         Some((metadata.spec, status))
     }
 
@@ -117,7 +132,7 @@ impl LogNode {
             && let Some(spec) = catalog.and_then(|catalog| catalog.get_timeline(timeline))
             && self
                 .find_ingestion_status(timeline)
-                .is_none_or(|(_, status)| status.state == IngestionState::Absent)
+                .is_none_or(|(_, status)| status.state <= IngestionState::Unknown)
         {
             self.context
                 .ingestions
@@ -139,20 +154,41 @@ impl LogNode {
         if !is_visible(&spec, role) || !is_trusted_writer(context, role) {
             return;
         }
-        let streaming_session = context.find_streaming_session(timeline);
-        context.ingestions.expect_ingestion(context.now, &spec);
+        // One gateway's error is irrelevant while another one streams, and so is its missing route
+        // while another one reaches the server's machine.
+        if let Some((other_session, other)) = context.find_ingestion_report(timeline)
+            && other_session != session
+            && match other.condition {
+                IngestionCondition::Streaming(_) => report.condition.get_error().is_some(),
+                IngestionCondition::Down(_) | IngestionCondition::Failed(_) => {
+                    matches!(report.condition, IngestionCondition::Unreachable(_))
+                }
+                IngestionCondition::Unreachable(_) => false,
+            }
+        {
+            return;
+        }
+        if let IngestionCondition::Down(error)
+        | IngestionCondition::Unreachable(error)
+        | IngestionCondition::Failed(error) = &mut report.condition
+        {
+            *error = error[..error.floor_char_boundary(MAX_INGESTION_ERROR_BYTES)].to_owned();
+        }
+        let now = context.now;
+        context.ingestions.expect_ingestion(now, &spec);
         let Some(entry) = context.ingestions.entries.get_mut(&timeline) else {
             return;
         };
-        match &mut report.condition {
-            IngestionCondition::Streaming(_) => entry.streaming_time = context.now,
-            // One gateway's error is irrelevant while another one streams.
-            _ if streaming_session.is_some_and(|other| other != session) => return,
-            IngestionCondition::Unreachable(error) | IngestionCondition::Failed(error) => {
-                *error = error[..error.floor_char_boundary(MAX_INGESTION_ERROR_BYTES)].to_owned()
-            }
+        let is_streaming = report.condition.get_error().is_none();
+        entry.last_report = Some((now, session, report));
+        let is_stopped = || {
+            self.find_ingestion_status(timeline)
+                .is_some_and(|(_, status)| status.state == IngestionState::Stopped)
+        };
+        if is_streaming || is_stopped() {
+            let entry = self.context.ingestions.entries.entry(timeline);
+            entry.and_modify(|entry| entry.confirmation_time = now);
         }
-        entry.last_report = Some((context.now, session, report));
     }
 
     /// Sends nothing for a timeline without a replica here, so the client asks again.
@@ -171,33 +207,48 @@ impl LogNode {
         }
     }
 
-    fn iter_overdue_timelines(
+    /// Returns what the first timelines without a confirmation within `timeout` lack, if anything.
+    ///
+    /// Each lookup may decode a hibernating record, so it ends at the size of a report's sample. Uncertain
+    /// absences have a sample of their own, and hide no certain one.
+    fn sample_overdue_timelines(
         &self,
         now: Instant,
         timeout: Duration,
-    ) -> impl Iterator<Item = TimelineId> {
-        let entries = self.context.ingestions.entries.iter();
-        entries
-            .filter(move |(_, entry)| now - entry.streaming_time >= timeout)
-            .map(|(&timeline, _)| timeline)
+    ) -> Vec<(TimelineId, Option<AbsentIngestion>)> {
+        let (mut sample, mut certain_count, mut uncertain_count) = (Vec::new(), 0, 0);
+        for (&timeline, entry) in &self.context.ingestions.entries {
+            if certain_count == MAX_ABSENT_INGESTION_COUNT {
+                break;
+            }
+            if now - entry.confirmation_time < timeout
+                || entry.is_uncertain && uncertain_count >= MAX_ABSENT_INGESTION_COUNT
+            {
+                continue;
+            }
+            let absence = self.find_absent_ingestion(timeline);
+            match &absence {
+                Some(absence) if absence.is_uncertain => uncertain_count += 1,
+                Some(_) => certain_count += 1,
+                None => {}
+            }
+            sample.push((timeline, absence));
+        }
+        sample
     }
 
     /// Removes the entries of the timelines that need no ingestion, as far as a report's sample reaches.
     pub(crate) fn review_ingestions(&mut self, now: Instant) {
         if self.context.format_level < FormatLevel::TAGGED {
             let entries = self.context.ingestions.entries.values_mut();
-            return entries.for_each(|entry| entry.streaming_time = now);
+            return entries.for_each(|entry| entry.confirmation_time = now);
         }
-        let (mut unneeded, mut absent_count) = (Vec::new(), 0);
-        for timeline in self.iter_overdue_timelines(now, INGESTION_REPORT_LIFETIME) {
-            match self.find_absent_ingestion(timeline) {
-                None => unneeded.push(timeline),
-                Some(_) if absent_count == MAX_ABSENT_INGESTION_COUNT => break,
-                Some(_) => absent_count += 1,
+        for (timeline, absence) in self.sample_overdue_timelines(now, INGESTION_REPORT_LIFETIME) {
+            let entries = &mut self.context.ingestions.entries;
+            match (absence, entries.get_mut(&timeline)) {
+                (Some(absence), Some(entry)) => entry.is_uncertain = absence.is_uncertain,
+                _ => drop(entries.remove(&timeline)),
             }
-        }
-        for timeline in unneeded {
-            self.context.ingestions.entries.remove(&timeline);
         }
     }
 
@@ -207,12 +258,13 @@ impl LogNode {
             .report
             .as_ref()
             .and_then(|report| report.condition.get_error());
-        (status.state == IngestionState::Absent).then(|| AbsentIngestion {
+        (status.state <= IngestionState::Unknown).then(|| AbsentIngestion {
             database: self
                 .applied_catalog
                 .as_ref()
                 .and_then(|catalog| Some(catalog.find_database(timeline)?.name.clone())),
             error: error.map(str::to_owned),
+            is_uncertain: status.state == IngestionState::Unknown,
         })
     }
 
@@ -226,17 +278,21 @@ impl LogNode {
         let entries = &self.context.ingestions.entries;
         let find_absence = |&timeline: &TimelineId| {
             let is_overdue =
-                now - entries.get(&timeline)?.streaming_time >= INGESTION_ABSENCE_TIMEOUT;
+                now - entries.get(&timeline)?.confirmation_time >= INGESTION_ABSENCE_TIMEOUT;
             Some((
                 timeline,
                 is_overdue.then(|| self.find_absent_ingestion(timeline))??,
             ))
         };
-        let overdue = self.iter_overdue_timelines(now, INGESTION_ABSENCE_TIMEOUT);
-        let sample = overdue
-            .filter_map(|timeline| find_absence(&timeline))
-            .take(MAX_ABSENT_INGESTION_COUNT);
-        sample
+        let sample = self.sample_overdue_timelines(now, INGESTION_ABSENCE_TIMEOUT);
+        let (mut uncertain, certain): (Vec<_>, _) = sample
+            .into_iter()
+            .filter_map(|(timeline, absence)| Some((timeline, absence?)))
+            .partition(|(_, absence)| absence.is_uncertain);
+        uncertain.truncate(MAX_ABSENT_INGESTION_COUNT);
+        certain
+            .into_iter()
+            .chain(uncertain)
             .chain(requested.iter().filter_map(find_absence))
             .collect()
     }

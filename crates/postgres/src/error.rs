@@ -232,10 +232,19 @@ impl PostgresError {
         matches!(self, Self::Server { code, .. } if code == "55000")
     }
 
-    /// Returns whether the server may not be running: it does not answer, or is starting or stopping.
-    pub(crate) fn is_unreachable(&self) -> bool {
-        matches!(self, Self::Connection(_) | Self::PrimaryStopped)
-            || matches!(self, Self::Server { code, .. } if code.starts_with("57P"))
+    /// Returns whether the server's machine has answered that no server accepts connections there.
+    pub(crate) fn is_server_down(&self) -> bool {
+        match self {
+            // A stopped server removes its Unix socket.
+            Self::Connection(error) => matches!(
+                error.kind(),
+                io::ErrorKind::ConnectionRefused | io::ErrorKind::NotFound
+            ),
+            Self::PrimaryStopped => true,
+            // It is starting or stopping.
+            Self::Server { code, .. } => code.starts_with("57P"),
+            _ => false,
+        }
     }
 
     /// Returns whether another command has created, dropped or acquired a slot meanwhile.

@@ -89,7 +89,7 @@ pub async fn ingest_shared_wal(
             ingester.handle.set_condition(None);
             continue;
         }
-        ingester.is_stopped = state == IngestionState::Stopped;
+        ingester.is_stopped = state != IngestionState::Absent;
         let Err(error) = Box::pin(ingester.run_connection()).await;
         ingester.writer = None;
         ingester.report_error(&error);
@@ -106,7 +106,7 @@ struct Ingester {
     handle: IngestionHandle,
     /// An exclusive process keeps it between connections: opening it again would fence a successor.
     writer: Option<TimelineWriter>,
-    /// Whether the last opening has recorded a clean shutdown.
+    /// Whether the last opening has recorded a clean shutdown, or was of version 0.5.0.
     is_stopped: bool,
     digests: WalDigests,
     comparison_unit_bytes: Option<u64>,
@@ -136,19 +136,18 @@ impl Ingester {
 
     fn report_error(&mut self, error: &PostgresError) {
         let (timeline, text) = (self.timeline, error.to_string());
-        let is_expected = error.is_slot_conflict() || self.is_stopped && error.is_unreachable();
+        let is_expected = error.is_slot_conflict() || self.is_stopped && error.is_server_down();
         if !is_expected && text != self.last_error {
             tracing::warn!(%timeline, error = text, "WAL ingestion is paused");
         }
         self.last_error.clone_from(&text);
-        let condition = if error.is_unreachable() {
-            IngestionCondition::Unreachable(text)
-        } else {
-            IngestionCondition::Failed(text)
+        let condition = match error {
+            _ if error.is_slot_conflict() => None,
+            _ if error.is_server_down() => Some(IngestionCondition::Down(text)),
+            PostgresError::Connection(_) => Some(IngestionCondition::Unreachable(text)),
+            _ => Some(IngestionCondition::Failed(text)),
         };
-        // Only a report ends that of a stream early, so a restarted primary need not wait for its expiry.
-        let is_reported = !is_expected || matches!(error, PostgresError::PrimaryStopped);
-        self.handle.set_condition(is_reported.then_some(condition));
+        self.handle.set_condition(condition);
     }
 
     /// Opens the timeline before it has the slot, so that the process which holds the slot exits.

@@ -20,7 +20,7 @@ pub struct DatabaseStatus {
     #[serde(flatten)]
     pub database: DatabaseSpec,
     pub tenant: TenantId,
-    /// `streaming`, `stopped`, `absent` or `sealed`, or `unknown` if no quorum has answered.
+    /// `streaming`, `stopped`, `absent`, `sealed` or `unknown`, the last also if no quorum has answered.
     pub state: &'static str,
     /// The gateway that streams it, or that reports `error`. `None` also for `postgres ingest`.
     pub gateway: Option<NodeId>,
@@ -99,7 +99,11 @@ fn build_status(
         label.map(|label| hold.name = label).is_some()
     });
     backups.sort_by_key(|hold| hold.lsn);
-    let report = status.as_ref().and_then(|status| status.report.as_ref());
+    // A stopped server's refusal of connections is no error.
+    let report = status
+        .as_ref()
+        .filter(|status| status.state != IngestionState::Stopped)
+        .and_then(|status| status.report.as_ref());
     Some(DatabaseStatus {
         database,
         tenant: spec.tenant,
@@ -108,7 +112,7 @@ fn build_status(
             Some(IngestionState::Stopped) => "stopped",
             Some(IngestionState::Absent) => "absent",
             Some(IngestionState::Sealed) => "sealed",
-            None => "unknown",
+            Some(IngestionState::Unknown) | None => "unknown",
         },
         gateway: report.and_then(|report| report.gateway),
         lag_bytes: report.and_then(|report| match report.condition {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 use walbroker_catalog::Catalog;
 use walbroker_client::Client;
 use walbroker_client::internal::{SessionOptions, SessionPool};
@@ -17,7 +17,7 @@ use walbroker_core::protocol::{
     IngestionCondition, IngestionReport, IngestionStatus, ReplyBody, RequestBody, Response,
     SessionRole,
 };
-use walbroker_core::timeouts::INGESTION_REPORT_INTERVAL;
+use walbroker_core::timeouts::{INGESTION_REPORT_INTERVAL, INGESTION_REPORT_LIFETIME};
 use walbroker_core::{FormatLevel, NodeId, TimelineId};
 
 /// The interval of the queries, which bounds how late a gateway notices that another one has died.
@@ -33,6 +33,8 @@ pub struct IngestionReporter {
 #[derive(Default)]
 struct Slot {
     condition: Option<IngestionCondition>,
+    /// The expiry of [`IngestionCondition::Down`]: the next connection attempt can hang much longer.
+    expiry_time: Option<Instant>,
     /// Whether `condition` has changed between streaming and failing since the last report.
     has_changed: bool,
     query: Option<Query>,
@@ -85,6 +87,8 @@ impl IngestionHandle {
             |condition: &_| matches!(condition, Some(IngestionCondition::Streaming(_)));
         let mut slot = self.slot.lock();
         slot.has_changed |= is_streaming(&slot.condition) != is_streaming(&condition);
+        slot.expiry_time = matches!(condition, Some(IngestionCondition::Down(_)))
+            .then(|| Instant::now() + INGESTION_REPORT_LIFETIME);
         slot.condition = condition;
     }
 
@@ -141,6 +145,9 @@ impl ReporterTask {
                 continue;
             };
             let mut slot = slot.lock();
+            if slot.expiry_time.is_some_and(|time| time <= Instant::now()) {
+                (slot.condition, slot.expiry_time) = (None, None);
+            }
             let has_changed = target.is_none() && std::mem::take(&mut slot.has_changed);
             let condition = slot
                 .condition

@@ -257,9 +257,10 @@ impl Samples {
         let error = String::from_utf8_lossy(&self.data).into_owned();
         IngestionReport {
             gateway: self.get_flag(0).then_some(NodeId(self.numbers[1] as u32)),
-            condition: match self.numbers[2] % 3 {
+            condition: match self.numbers[2] % 4 {
                 0 => IngestionCondition::Streaming(self.numbers[0]),
                 1 => IngestionCondition::Unreachable(error),
+                2 => IngestionCondition::Down(error),
                 _ => IngestionCondition::Failed(error),
             },
         }
@@ -368,7 +369,8 @@ impl Samples {
                     IngestionState::Stopped,
                     IngestionState::Streaming,
                     IngestionState::Sealed,
-                ][self.numbers[1] as usize % 4],
+                    IngestionState::Unknown,
+                ][self.numbers[1] as usize % 5],
                 commit_lsn: Lsn(self.numbers[0]),
                 report: self.get_flag(1).then(|| self.build_ingestion_report()),
             })),

@@ -21,7 +21,9 @@ pub struct IngestionReport {
 pub enum IngestionCondition {
     /// It holds the slot, and this many bytes of the primary's WAL are not yet committed.
     Streaming(u64),
-    /// The server does not accept connections, so it may be stopped.
+    /// The server's address has just refused a connection, so no commit waits there.
+    Down(String),
+    /// The server's address does not answer, so it may be stopped or cut off.
     Unreachable(String),
     /// The server runs, but its WAL cannot be ingested.
     Failed(String),
@@ -32,7 +34,7 @@ impl IngestionCondition {
     pub fn get_error(&self) -> Option<&str> {
         match self {
             Self::Streaming(_) => None,
-            Self::Unreachable(error) | Self::Failed(error) => Some(error),
+            Self::Down(error) | Self::Unreachable(error) | Self::Failed(error) => Some(error),
         }
     }
 }
@@ -42,7 +44,9 @@ impl IngestionCondition {
 pub enum IngestionState {
     /// The primary's commits wait, if it runs.
     Absent,
-    /// The log ends with the primary's clean shutdown.
+    /// Nothing reports a stream, and nothing confirms that the primary is down.
+    Unknown,
+    /// The log ends with a clean shutdown, and any process that watches the server finds it down.
     Stopped,
     Streaming,
     /// The replica has promised a sealed term.

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
+use walbroker_catalog::{Change, DatabaseServer, DatabaseSpec};
 use walbroker_core::protocol::{
     IngestionCondition, IngestionReport, IngestionState, ReplyBody, RequestBody, SessionRole,
 };
 use walbroker_core::{FormatLevel, TenantId, TimelineId, WriterKind};
+use walbroker_health::MAX_ABSENT_INGESTION_COUNT;
 
 use super::fixture::*;
-use super::postgres_writers::{create_postgres_timeline, request_vote};
+use super::postgres_writers::{
+    create_postgres_timeline, create_postgres_timeline_with_id, request_timeline_vote, request_vote,
+};
 use crate::SessionId;
 
 fn send_report(
@@ -31,10 +35,19 @@ fn fetch_ingestion_state(cluster: &mut Cluster, timeline: TimelineId) -> Ingesti
     }
 }
 
-fn is_listed(cluster: &mut Cluster, timeline: TimelineId) -> bool {
+/// Returns the state with which a health report lists `timeline`.
+fn find_listed_state(cluster: &mut Cluster, timeline: TimelineId) -> Option<IngestionState> {
     cluster.nodes[0].update_observations(cluster.now);
     let facts = cluster.nodes[0].inspect_health(cluster.now, &[]);
-    facts.absent_ingestions.contains_key(&timeline)
+    Some(if facts.absent_ingestions.get(&timeline)?.is_uncertain {
+        IngestionState::Unknown
+    } else {
+        IngestionState::Absent
+    })
+}
+
+fn is_listed(cluster: &mut Cluster, timeline: TimelineId) -> bool {
+    find_listed_state(cluster, timeline) == Some(IngestionState::Absent)
 }
 
 #[test]
@@ -108,18 +121,108 @@ fn only_the_streaming_session_ends_its_report_and_no_tenant_starts_one() {
 }
 
 #[test]
-fn timeline_that_an_earlier_release_has_written_last_is_not_absent() {
+fn timeline_that_an_earlier_release_has_written_last_is_unknown() {
     let mut cluster = Cluster::start();
     let timeline = create_postgres_timeline(&mut cluster);
     for (term, kind, expected) in [
-        (1, WriterKind::Generic, false),
-        (2, WriterKind::Postgres { has_module: true }, true),
-        (3, WriterKind::StoppedPostgres, false),
+        (1, WriterKind::Generic, Some(IngestionState::Unknown)),
+        (
+            2,
+            WriterKind::Postgres { has_module: true },
+            Some(IngestionState::Absent),
+        ),
+        (3, WriterKind::StoppedPostgres, None),
     ] {
         cluster.nodes[0].context.format_level = FormatLevel::POSITIONAL;
         request_vote(&mut cluster, term, kind);
         cluster.nodes[0].context.format_level = FormatLevel::TAGGED;
         cluster.run_millis(6000);
-        assert_eq!(is_listed(&mut cluster, timeline), expected, "{kind:?}");
+        assert_eq!(
+            find_listed_state(&mut cluster, timeline),
+            expected,
+            "{kind:?}"
+        );
     }
+}
+
+#[test]
+fn stopped_database_is_unknown_unless_a_gateway_finds_its_server_down() {
+    let mut cluster = Cluster::start();
+    let timeline = create_postgres_timeline(&mut cluster);
+    request_vote(&mut cluster, 1, WriterKind::StoppedPostgres);
+    let server = DatabaseServer {
+        pool: "default".into(),
+        host: "db-1".into(),
+        port: 5432,
+        user: "postgres".into(),
+        application_name: "walbroker".into(),
+        has_tls: true,
+        allows_plaintext: false,
+        allows_missing_module: false,
+    };
+    let sessions = [(); 2].map(|()| cluster.open_client(NODES[0]));
+    let down = IngestionCondition::Down("refused".into());
+    let unreachable = IngestionCondition::Unreachable("no route".into());
+    let failed = IngestionCondition::Failed("wrong password".into());
+    let (unknown, absent) = (Some(IngestionState::Unknown), Some(IngestionState::Absent));
+    for (has_gateways, conditions, expected) in [
+        (false, &[][..], None),
+        (true, &[], unknown),
+        (true, &[&down], None),
+        (true, &[], unknown),
+        (true, &[&down, &unreachable], None),
+        (true, &[&unreachable, &unreachable], unknown),
+        (true, &[&failed, &unreachable], absent),
+        (false, &[], None),
+        (false, &[&unreachable], unknown),
+    ] {
+        let change = Change::PutDatabase(DatabaseSpec {
+            name: "shop".into(),
+            timeline,
+            server: has_gateways.then(|| server.clone()),
+        });
+        cluster.catalog.apply_changes([change]).unwrap();
+        cluster.deliver_catalog(&NODES);
+        for second in 0..10 {
+            for (&session, &condition) in sessions.iter().zip(conditions) {
+                send_report(&mut cluster, session, timeline, condition.clone());
+            }
+            cluster.run_millis(1000);
+            let state = find_listed_state(&mut cluster, timeline);
+            if second >= 5 {
+                assert_eq!(state, expected, "{has_gateways} {conditions:?}");
+                let expected = expected.unwrap_or(IngestionState::Stopped);
+                assert_eq!(fetch_ingestion_state(&mut cluster, timeline), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn unknown_timelines_hide_no_absent_one() {
+    let mut cluster = Cluster::start();
+    let first = create_postgres_timeline(&mut cluster);
+    let mut last = first;
+    cluster.nodes[0].context.format_level = FormatLevel::POSITIONAL;
+    for _ in 0..MAX_ABSENT_INGESTION_COUNT + 5 {
+        request_timeline_vote(&mut cluster, last, 1, WriterKind::Generic);
+        last.low += 1;
+        create_postgres_timeline_with_id(&mut cluster, last);
+        cluster.nodes[0].context.format_level = FormatLevel::POSITIONAL;
+    }
+    cluster.nodes[0].context.format_level = FormatLevel::TAGGED;
+    cluster.run_millis(6000);
+    assert!(is_listed(&mut cluster, last));
+    let facts = cluster.nodes[0].inspect_health(cluster.now, &[]);
+    assert_eq!(
+        facts.absent_ingestions.len(),
+        MAX_ABSENT_INGESTION_COUNT + 1
+    );
+
+    // It is beyond the sample of the unknown ones.
+    last.low -= 1;
+    assert_eq!(find_listed_state(&mut cluster, last), None);
+    let kind = WriterKind::Postgres { has_module: true };
+    request_timeline_vote(&mut cluster, last, 2, kind);
+    assert!(is_listed(&mut cluster, last));
 }

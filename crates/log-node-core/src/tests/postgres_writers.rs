@@ -12,8 +12,15 @@ const POSTGRES_TIMELINE: TimelineId = TimelineId {
 };
 
 pub(super) fn create_postgres_timeline(cluster: &mut Cluster) -> TimelineId {
+    create_postgres_timeline_with_id(cluster, POSTGRES_TIMELINE)
+}
+
+pub(super) fn create_postgres_timeline_with_id(
+    cluster: &mut Cluster,
+    id: TimelineId,
+) -> TimelineId {
     let mut spec = cluster.catalog.get_timeline(TIMELINE).unwrap();
-    (spec.id, spec.consumer) = (POSTGRES_TIMELINE, ConsumerSpec::NONE);
+    (spec.id, spec.consumer) = (id, ConsumerSpec::NONE);
     spec.start_lsn = Lsn(spec.segment_size.to_bytes());
     assert!(spec.is_postgres());
     let change = Change::CreateTimeline(spec);
@@ -24,12 +31,21 @@ pub(super) fn create_postgres_timeline(cluster: &mut Cluster) -> TimelineId {
 }
 
 pub(super) fn request_vote(cluster: &mut Cluster, term: u64, kind: WriterKind) -> ReplyBody {
+    request_timeline_vote(cluster, POSTGRES_TIMELINE, term, kind)
+}
+
+pub(super) fn request_timeline_vote(
+    cluster: &mut Cluster,
+    timeline: TimelineId,
+    term: u64,
+    kind: WriterKind,
+) -> ReplyBody {
     let mut request = build_vote(term);
     if let RequestBody::Vote(vote) = &mut request {
         vote.writer = WriterId::with_kind(kind, u64::MAX - term);
     }
     let session = cluster.open_client(NODES[0]);
-    cluster.send_timeline_request(session, POSTGRES_TIMELINE, request);
+    cluster.send_timeline_request(session, timeline, request);
     cluster.take_replies(session).remove(0)
 }
 

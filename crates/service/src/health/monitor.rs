@@ -134,10 +134,9 @@ impl HealthMonitor {
             findings.extend(problems.map(|(_, cause, _)| Finding::new(*cause, "")));
             let members = log_node.and_then(|it| it.unconsumed_timelines.get(&timeline));
             (report.unconsumed_timelines).extend(members.map(|it| (timeline, *it)));
-            if log_node.is_some_and(|node| node.absent_ingestions.contains_key(&timeline)) {
-                report
-                    .absent_ingestions
-                    .insert(timeline, Default::default());
+            if let Some(absence) = log_node.and_then(|it| it.absent_ingestions.get(&timeline)) {
+                let entry = report.absent_ingestions.entry(timeline).or_default();
+                entry.is_uncertain = absence.is_uncertain;
             }
         }
         report.timeline_findings = (findings.into_iter())

@@ -15,9 +15,9 @@ convert_structs! {
 }
 
 convert_variants! {
-    IngestionCondition => log_ingestion_report::Condition { unit: ; tuple: Streaming, Unreachable, Failed }
+    IngestionCondition => log_ingestion_report::Condition { unit: ; tuple: Streaming, Down, Unreachable, Failed }
 }
 
 convert_variants! {
-    IngestionState => log_ingestion_status::State { unit: Absent, Stopped, Streaming, Sealed; tuple: }
+    IngestionState => log_ingestion_status::State { unit: Absent, Unknown, Stopped, Streaming, Sealed; tuple: }
 }

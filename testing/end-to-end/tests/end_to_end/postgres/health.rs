@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use serde_json::Value;
+use walbroker_core::NodeId;
 use walbroker_core::timeouts::INGESTION_ABSENCE_TIMEOUT;
 use walbroker_local_cluster::{NodeName, Signal, fetch_text};
 
 use super::fixture::*;
+use super::host::{Host, insert_rows};
 use crate::support::{TestCluster, wait_until};
 
 /// Returns the detail of the finding in the output of `arguments`, if it has one.
@@ -24,6 +26,20 @@ pub(super) async fn wait_for_absence(cluster: &TestCluster, expected: &str) {
     wait_until(&format!("status names {expected:?}"), async || {
         let detail = find_absence(cluster, &["status"]).await;
         detail.is_some_and(|detail| detail.contains(expected))
+    })
+    .await;
+}
+
+/// Waits until the health is `unknown`, with a finding whose detail contains `expected`.
+async fn wait_for_unknown_ingest(cluster: &TestCluster, expected: &str) {
+    wait_until(&format!("ingest_unknown has {expected:?}"), async || {
+        let status = cluster.run_json_command(&["status"]).await;
+        let is_expected = |finding: &Value| {
+            finding["cause"] == "ingest_unknown"
+                && finding["detail"].as_str().unwrap().contains(expected)
+        };
+        let findings = status["findings"].as_array().unwrap();
+        status["health"] == "unknown" && findings.iter().any(is_expected)
     })
     .await;
 }
@@ -109,4 +125,45 @@ async fn clean_shutdown_is_no_finding_but_a_crash_is() {
         fixture.primary.port
     );
     wait_for_absence(&fixture.cluster, &message).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn stopped_primary_that_starts_without_gateways_is_unknown() {
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    primary.stop_server(Signal::INT).await.unwrap();
+    assert!(host.wait_for_state("shop", "stopped").await["error"].is_null());
+    // After a shutdown, a gateway is no finding of its own.
+    let gateways = [1, 2].map(|id| NodeName::Gateway(NodeId(id)));
+    for gateway in gateways {
+        host.cluster.stop_node(gateway).await.unwrap();
+    }
+    primary.start_server().await.unwrap();
+    wait_for_unknown_ingest(&host.cluster, "database shop").await;
+    host.wait_for_state("shop", "unknown").await;
+
+    host.cluster.start_nodes().await.unwrap();
+    insert_rows(&primary, 1).await;
+    wait_for_health(&host.cluster).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn stopped_primary_whose_address_does_not_answer_is_unknown_until_it_is_removed() {
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    primary.stop_server(Signal::INT).await.unwrap();
+    host.wait_for_state("shop", "stopped").await;
+    // It accepts nothing, so each login hangs as behind a firewall that drops packets.
+    let _listener = tokio::net::TcpListener::bind(("127.0.0.1", primary.port))
+        .await
+        .unwrap();
+    wait_for_unknown_ingest(&host.cluster, "database shop").await;
+
+    host.cluster
+        .run_command(&["postgres", "remove", "shop"])
+        .await;
+    host.wait_for_state("shop", "stopped").await;
+    wait_for_health(&host.cluster).await;
 }
