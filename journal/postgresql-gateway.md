@@ -92,10 +92,54 @@ The machine's load average was 45 to 110 on 32 vCPUs, so these are rough. All ar
 | A standby's lag, with and without each log node | 777 ms at p50 | 10 ms at p99 | 4.6 to 6.0 ms at p50, and 9.0 to 14.8 ms at p99: missed |
 | An idle standby | 11% of a core | 0.05% | 0.18%, all in PostgreSQL's own processes: missed |
 
-Memory and processor time include the gateway's fixed costs. Since that run, ingestion answers the primary's keepalives instead of polling it. The effect is not
-measured, and neither is pgbench through a gateway.
+Memory and processor time include the gateway's fixed costs. Since that run, ingestion answers the primary's keepalives instead of polling it.
+
+### Where the idle time goes
+
+These are from a later release build, with scripts that read `schedstat` of each thread. The load average was 160 to 320. Each range is of three periods of 10 s.
+
+| Databases on one gateway, with TLS | Ingestion threads: share of a core; times scheduled a second | Other threads | Both, per database |
+|---|---|---|---|
+| 0, one period | | 0.43%; 59 | |
+| 100, on 100 servers | 1.19 to 1.36%; 162 to 173 | 0.44 to 0.51%; 67 to 77 | 0.017 to 0.019%: missed |
+| 500, on 20 servers | 2.28 to 3.22%; 309 to 343 | 0.50 to 0.58%; 69 to 71 | 0.0056 to 0.0076%: met |
+
+A further database costs 0.4 wake-ups a second, and about 0.004% of a core. That is the primary's keepalive every 2 s, which follows from the `wal_sender_timeout` of 4 s
+and so from the takeover in 5 s. The rest, about 1.3% of a core, is fixed: each thread has its own sessions with heartbeats. `perf` shows 47% in the kernel, and no
+function of ours above 1%. So I changed nothing: the target holds from about 250 databases on, by interpolation.
+
+| An idle standby's startup process and WAL receiver, without TLS | From a gateway | From the primary |
+|---|---|---|
+| PostgreSQL 15 | 0.086 to 0.106%: missed | 0.095 to 0.121% |
+| PostgreSQL 18 | 0.005 to 0.006%: met | 0.005 to 0.007% |
+
+I had suspected the gateway's keepalives and the `wal_receiver_timeout` of 5 s. But the receiver of version 15 runs 10 times a second, whatever its sender, and with 60 s too.
+No sender can meet the target there.
+
+### pgbench
+
+At real-time priority on that loaded machine and its shared disk, with scale 8, PostgreSQL 15 and three alternating runs of 4 s. The gateway has TLS to the log nodes.
+The target of 1.0 is missed. The cause is not profiled, and 32 clients are not measured.
+
+| Clients | `ANY 2` of three `pg_receivewal`, TPS | Gateway, TPS | Ratio of the medians |
+|---|---|---|---|
+| 1 | 590, 551, 561 | 495, 483, 449 | 0.86 |
+| 8 | 2,682, 2,611, 2,090 | 2,257, 1,889, 2,124 | 0.81 |
+
+### Faults
 
 100 servers of versions 15 and 18, under faults and six failovers, kept all 12,036 acknowledged rows.
+
+## Expired WAL that a restart needs
+
+After a crash of the primary and its `ingest`, the comparison starts at the primary's last checkpoint, or in a segment where a transaction ends. If retention has removed
+both, commits wait. I found no simple rule, so it remains a known issue.
+
+| Option | Verdict |
+|---|---|
+| Compare only the retained WAL | A restored disk snapshot could pass, if it repeats WAL without a timestamp. Its expired transactions would be lost silently. |
+| A hold that follows the slot's saved position | A catalog write per checkpoint and database, which a tenant's `ingest` may not make. |
+| Expiry stops at the last segment where a transaction ends | Correct, but log nodes and `timeline expire` would have to read and parse WAL. |
 
 ## Patroni
 
