@@ -34,6 +34,9 @@ entry says whether such reports are due, so that survives restarts. A watched st
 off must run `postgres remove`. The unknown timelines have their own sample of 64, or those of an upgrade would hide a critical one. A primary at another address remains
 a known issue.
 
+The unit test of this rule found that a change of the database's entry started no timeout. The same code showed that a starting node skipped every hibernating
+replica, so even `ingest_absent` ended with a restart of the log nodes. The earlier test of a restart had only awake replicas.
+
 My first version listed every absent timeline at each inspection. That decodes a hibernating record for each, on the event loop, exactly when a pool has
 failed. It now stops at the 64 that a report holds.
 

@@ -172,20 +172,30 @@ impl LogNode {
     /// With `previous`, the cost follows the changes and not the number of replicas.
     fn mark_outdated_timelines(&mut self, catalog: &Catalog, previous: Option<&Catalog>) {
         let node = self.identity.node;
+        // The need for ingestion can change with an equal spec, and a start has forgotten it.
+        let mut postgres_timelines = Vec::new();
         let timelines = if let Some(previous) = previous {
+            let databases = catalog.list_database_changes(previous).into_iter();
+            let specs = databases.filter_map(|(timeline, _)| catalog.get_timeline(timeline));
+            let own_specs = specs.filter(|spec| spec.membership.contains(node));
+            postgres_timelines.extend(own_specs.map(|spec| spec.id));
             let specs = catalog.iter_changed_specs(previous);
             let own_specs = specs.filter(|spec| spec.membership.contains(node));
             let mut reported = catalog.list_settlement_changes(previous);
             reported.retain(|timeline| self.deleted_replicas.contains_key(timeline));
             own_specs.map(|spec| spec.id).chain(reported).collect()
         } else {
-            let mut timelines = self
-                .hibernating
-                .list_differences(catalog.iter_node_timelines(node));
+            let specs = catalog
+                .iter_node_timelines(node)
+                .inspect(|spec| postgres_timelines.extend(spec.is_postgres().then_some(spec.id)));
+            let mut timelines = self.hibernating.list_differences(specs);
             timelines.extend(self.replicas.iter_replicas().map(|replica| replica.spec.id));
             timelines
         };
         self.outdated.timelines.extend(timelines.into_iter().rev());
+        for timeline in postgres_timelines {
+            self.track_ingestion(timeline);
+        }
     }
 
     /// Applies the next part of a large change, once the previous one is durable. The deletions of

@@ -6,7 +6,7 @@ use walbroker_catalog::{Change, DatabaseServer, DatabaseSpec};
 use walbroker_core::protocol::{
     IngestionCondition, IngestionReport, IngestionState, ReplyBody, RequestBody, SessionRole,
 };
-use walbroker_core::{FormatLevel, TenantId, TimelineId, WriterKind};
+use walbroker_core::{FormatLevel, TenantId, TimelineId, WriterId, WriterKind};
 use walbroker_health::MAX_ABSENT_INGESTION_COUNT;
 
 use super::fixture::*;
@@ -149,7 +149,15 @@ fn timeline_that_an_earlier_release_has_written_last_is_unknown() {
 fn stopped_database_is_unknown_unless_a_gateway_finds_its_server_down() {
     let mut cluster = Cluster::start();
     let timeline = create_postgres_timeline(&mut cluster);
-    request_vote(&mut cluster, 1, WriterKind::StoppedPostgres);
+    // The replicas would withdraw a promise that only one of them has made.
+    for node in NODES {
+        let mut request = build_vote(1);
+        if let RequestBody::Vote(vote) = &mut request {
+            vote.writer = WriterId::with_kind(WriterKind::StoppedPostgres, 1);
+        }
+        let session = cluster.open_client(node);
+        cluster.send_timeline_request(session, timeline, request);
+    }
     let server = DatabaseServer {
         pool: "default".into(),
         host: "db-1".into(),
@@ -196,6 +204,11 @@ fn stopped_database_is_unknown_unless_a_gateway_finds_its_server_down() {
             }
         }
     }
+    assert!(
+        cluster.nodes[0]
+            .find_hibernating_progress(timeline)
+            .is_some()
+    );
 }
 
 #[test]

@@ -167,3 +167,33 @@ async fn stopped_primary_whose_address_does_not_answer_is_unknown_until_it_is_re
     host.wait_for_state("shop", "stopped").await;
     wait_for_health(&host.cluster).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn absence_of_a_hibernating_database_outlasts_a_restart_of_its_log_nodes() {
+    let mut host = Host::start_with(|settings| {
+        let arguments = &mut settings.log_node_arguments;
+        arguments.push("--hibernation-delay=1s".into())
+    })
+    .await;
+    let _primary = host.create_database("shop").await;
+    host.cluster
+        .run_command(&["postgres", "remove", "shop"])
+        .await;
+    wait_for_absence(&host.cluster, "database shop").await;
+    let log_nodes = [1, 2, 3].map(get_log_node);
+    for name in log_nodes {
+        let node = host.cluster.get_node(name);
+        wait_until("the replica hibernates", async || {
+            let count = node.fetch_metric("walbroker_log_node_hibernating_replicas");
+            count.await.unwrap() == 1.0
+        })
+        .await;
+    }
+    // The broker would still have the earlier reports.
+    for name in log_nodes.into_iter().chain([NodeName::Broker(1)]) {
+        host.cluster.stop_node(name).await.unwrap();
+    }
+    host.cluster.start_nodes().await.unwrap();
+    wait_for_absence(&host.cluster, "database shop").await;
+}
