@@ -89,5 +89,20 @@ Nodes of the reference fleet keep 32 MiB, so only nodes with many active timelin
 The 64 KiB around each short extent were the reads beyond the system calls: a node uploads a third of the segments, but loaded nearly all of each run. A read of 256 KiB or more now
 loads only its own blocks, eight extents at a time. In the slice, with the larger buffer too, the reading threads took 11 to 14 MB/s from the disk instead of 24 to 31.
 
-**A node that runs for long still writes about 2.7 times its bytes.** The log and the run alone are 2.09, and the quiet timelines' bytes are merged. Not copying a record to a run
+**A node that runs for long still writes at least 2.5 times its bytes.** The log and the run alone are 2.09, and the quiet timelines' bytes are merged. Not copying a record to a run
 would cost one or two blocks of reads for each record of an upload.
+
+## A small disk budget
+
+On machines with a budget of 16 GiB, a node wrote 3.3 and read 3.2 times its bytes after 330 s, and its merge thread had grown from 0.02 to 0.27 cores. It retained 5.5 GB, a third of the budget.
+From there, garbage is limited to a fifth of the live bytes, which was 30 s of trims. Reclamation then copies files whose bytes would soon have been trimmed. The store's benchmark, one run each:
+
+| Budget and duration | Written | Read | Cores |
+|---|---|---|---|
+| 128 GiB, 200 s | 2.48 | 0.67 | 0.29 |
+| 12 GiB, 200 s | 2.73 | 0.94 | 0.35 |
+| 6 GiB, 170 s, with 10,000 idle timelines | 2.96 | 1.20 | 0.37 |
+| That, with separate files for a checkpoint's ranges from 16 KiB; from 6 KiB | 2.90; 2.97 | 1.15; 1.19 | 0.35; 0.37 |
+
+Separate files were again no gain, and were not committed. A higher limit would reach half of the budget, where the node offloads. So the limit stays, and a node needs a budget that
+holds minutes of its appends. Whether a large budget ends all of that growth on a real machine has not been measured.
