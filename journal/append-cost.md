@@ -3,7 +3,7 @@
 ## Problem
 
 An append cost a log node 11 µs, against 0.7 µs for each further one in the roofline. The targets: 1.6 cores for the three nodes of the region's slice, and
-500,000 appends a second over 130,000 active timelines with a commit p99 of 30 ms. **Both are missed.**
+500,000 appends a second over 130,000 active timelines with a commit p99 of 30 ms. **Both were missed** by the changes here, which [later ones](log-node-capacity.md) continue.
 
 ## Where the time goes
 

@@ -74,7 +74,21 @@ walks serial. `cargo bench -p walbroker-log-node-core --bench appends -- --timel
 After the burst of the second row, the profile showed misses on the replica's fields, so the processor had dropped prefetches. Huge pages for the whole heap gain a tenth of the state
 machine, and did not show in a whole node: 0.86 against 0.88 cores. A dense table on huge pages was therefore not built.
 
+## Result
+
+The same surge, in three alternating runs of `b0e24406` and `927ef43b`, which also has other work on the log node:
+
+| | Before | After |
+|---|---|---|
+| Thousand appends a second, of 500 | 430, 441, 438 | 500, 500, 500 |
+| The worst class's commit p99, ms | 5,341, 4,588, 4,882 | 8, 50, 25 |
+| The quiet class's commit p50, ms | 22, 20, 21 | 3, 4, 10 |
+| A node's cores | 2.04, 2.04, 2.05 | 1.51, 1.53, 1.63 |
+| Its peak MiB | 754, 762, 762 | 853, 959, 926 |
+
+Two of three runs meet the 30 ms. **The slice's cores are missed:** one run on an idle machine, before the free lists, used 2.97.
+
 ## What stands in the way
 
-In the surge the loop needs 1.7 µs for an append and its commit on the loaded machine: 45% for requests, 22% for sockets and codecs, 7% each for reports, syncs and small
+The slice is limited by the cost of its iterations, as above. In the surge, before the last two changes, the loop needed 1.7 µs for an append and its commit on the loaded machine: 45% for requests, 22% for sockets and codecs, 7% each for reports, syncs and small
 writes. No symbol but `handle_requests` has over 7% of it. Moving the sockets and codecs to another thread is the next step, and was not built.
