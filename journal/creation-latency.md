@@ -29,14 +29,17 @@ predecessor in any case, because a store can acknowledge a write and drop it.
 | Before: the committer repeats a request at p90, verifiers never | 191 / 449 | 946 / 2,343 |
 | All repeat at the median, and an early check of the predecessor ages from its answer | 148 / 274 | 831 / 2,703 and 836 / 3,015 |
 | A verification has a read of its own (development build) | | 512 / 905 |
-| Clients merge more as the latency grows (below) | 148 / 254 | 532 / 1,036 |
+| Clients merge more as the latency grows (below) | 148 / 254 | 532 / 1,036 and 537 / 1,073 |
+
+On an idle machine, three alternating runs of the second scenario gave a p99 of 1,819 to 1,933 ms before, and 942, 963 and 1,090 ms after. **Its target is thus met in about half of the runs.** The model's limit
+for this hedging is 820 ms, and earlier repetitions would lower it at the price of more requests.
 
 **A wrong guess:** that hedging would do the same for the slow store. The store's request log showed verifiers that were busy with a confirmation of the chain's end, which is a
 listing, four GETs and two checks in turn. A process had only one read in flight, so any client that asked for an unknown timeline delayed every commit.
 
 The cost is about 2.5 times the PUTs and 3 times the GETs of the catalog under continuous changes: 30 and 500 a second. That does not grow with the fleet.
 
-When the zone falls silent during the creations, the scenario's writers wait for their watch's 3 s of silence (p99 was 4.8 s before, and was not measured again). They follow the whole catalog and
+When the zone falls silent during the creations, the scenario's writers wait for their watch's 3 s of silence (p99 was 4.8 s before, and is 3.6 s in `region-sessions.toml`). They follow the whole catalog and
 send no lookup. A client that sends one now leaves a silent node after 250 ms, and an accepted proposal leaves a silent committer after 300 ms. Neither was timed.
 
 ## 5,000 a second
@@ -62,4 +65,9 @@ of the catalog, compared that with the original twice, and applied the batch aga
 
 Plain creations now follow the other proposals of their batch, so no catalog needs to hold them. A large batch is applied in one walk of the leaves, and a commit takes the oldest requests up to 200,000 changes.
 `cargo bench --bench idle_timelines` creates 197,000 to 229,000 a second on a small catalog, and 110,000 on average up to 20 million. A fifth of those requests still took the old path, because one of their random ids had
-PostgreSQL's format. That is fixed, and a difference of two catalogs now skips the equal rows of a leaf.
+PostgreSQL's format. That is fixed, and a difference of two catalogs now skips the equal rows of a leaf. Together those gave 312,000 and 176,000 a second.
+
+## In the slice
+
+The first run of `region-sessions.toml`, at a load of 270, broke no promise and failed no append. It missed four bounds: creation p99 was 346 ms, and 3.6 s in the fault, the stall p99 35 ms, and the
+wake-up p99 102 ms. Commit p99 without a fault was 48 ms, so the machine accounts for some of that.

@@ -373,6 +373,33 @@ mod tests {
     }
 
     #[test]
+    fn node_reads_the_store_while_its_peers_announce_batches_and_answer_no_request() {
+        let mut chain = CatalogChain::new(Instant::ZERO, Arc::default(), 0, None);
+        chain.set_node(NodeId(0));
+        for link in 1..=2 {
+            let peer = LinkPeer {
+                is_node: true,
+                node: Some(NodeId(link)),
+                has_same_store_name: true,
+            };
+            chain.add_link(link.into(), peer);
+        }
+        let has_read = (1..=10).any(|version| {
+            let now = Instant::ZERO + Duration::from_millis(100 * version);
+            for link in 1..=2 {
+                let status = ChainStatus {
+                    version: CatalogVersion(version),
+                    verified_version: CatalogVersion(version),
+                    ..ChainStatus::default()
+                };
+                chain.handle_message(now, link, LinkMessage::Status(status));
+            }
+            (chain.poll_actions(now).iter()).any(|action| matches!(action, ChainAction::Read(_)))
+        });
+        assert!(has_read);
+    }
+
+    #[test]
     fn client_polls_the_store_only_while_its_source_does_not_read_it() {
         for is_store_failing in [false, true] {
             let mut chain = CatalogChain::new(Instant::ZERO, Arc::default(), 0, None);

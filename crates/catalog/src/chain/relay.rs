@@ -15,6 +15,9 @@ use super::{ChainAction, StoredBatch};
 const FETCH_TIMEOUT: Duration = Duration::from_millis(200);
 /// What each byte that a peer may send adds to that.
 const FETCH_TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(200);
+/// After this many late answers in a row, the process reads the store beside its requests. Under
+/// continuous changes some peer always has a new status, even if no request reaches it.
+const MAX_LATE_FETCH_COUNT: u32 = 2;
 /// A peer reads its store once per announcement, and that read may fail.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -92,6 +95,8 @@ pub(super) struct Relay {
     /// The last own status, and when it was sent.
     announcement: Option<(ChainStatus, Instant)>,
     fetch: Option<Fetch>,
+    /// The requests that have timed out since one was answered in time.
+    late_fetch_count: u32,
 }
 
 impl Relay {
@@ -170,6 +175,11 @@ impl Relay {
                 }
             }
             LinkMessage::Batch(batch) => {
+                let is_awaited =
+                    |fetch: &Fetch| fetch.link == id && fetch.last_version == batch.batch.version;
+                if self.fetch.as_ref().is_some_and(is_awaited) {
+                    self.late_fetch_count = 0;
+                }
                 if link.is_source
                     && let Err(error) = log.accept_verified_batch(now, batch)
                 {
@@ -238,9 +248,11 @@ impl Relay {
         {
             // It is asked again only after a sign of life.
             link.status = None;
+            self.late_fetch_count = self.late_fetch_count.saturating_add(1);
         }
+        let is_answer_expected = self.late_fetch_count < MAX_LATE_FETCH_COUNT;
         if self.fetch.is_some() {
-            return true;
+            return is_answer_expected;
         }
         // If no source has the pending batches any more, their successor verifies them.
         let source = [next, log.get_last_version().next()]
@@ -261,6 +273,6 @@ impl Relay {
                 deadline: now + FETCH_TIMEOUT + FETCH_TIMEOUT_PER_BYTE * status.relayed_byte_count,
             }
         });
-        self.fetch.is_some()
+        self.fetch.is_some() && is_answer_expected
     }
 }
