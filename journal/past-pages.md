@@ -57,13 +57,17 @@ pages with a replay of the whole log. The cluster simulation does not run layers
 
 ## Measurements
 
-`cargo bench --bench past_pages`, built in the test profile, at a load average of about 165 on 32 cores. A database of 1 GiB is written once and branched, and the parent then overwrites 1%.
+`cargo bench --bench past_pages`, built in the test profile, at a load average of about 75 on 32 cores. A database of 1 GiB is written once and branched, and the parent then overwrites 1%.
 
 | Read | Directory store, 3 runs | Store at 25 ms, p99 200 ms, 3 runs |
 |---|---|---|
-| First page of the branch that the parent still has, cached | 1.4 to 1.6 ms | 1.6 to 2.9 ms |
-| First that the parent has changed, by a scan with 16 requests in flight | 0.59 to 0.76 s | 2.4 to 2.5 s |
-| The next three, while the layers are built | 0.45 to 0.83 s | 2.1 to 2.5 s |
-| Warm p50 of the parent, the branch and a past LSN | Within 2% of each other, at 0.34 to 0.52 ms | Likewise, at 0.44 to 0.50 ms |
+| First page of the branch that the parent still has, cached | 1.8 to 2.5 ms | 1.6 ms, 2.3 ms and 1.2 s |
+| First that the parent has changed, by a scan | 0.66 to 0.70 s | 1.0 to 1.3 s |
+| The next three, while the layers are built | 0.47 to 0.75 s | 0.79 to 1.1 s |
+| Warm p50 of the parent, the branch and a past LSN | Within 3% of each other, at 0.47 to 0.55 ms | Likewise, at 0.41 to 0.50 ms |
 
-The scan's time follows the retained log, not the database. With ten times the log, the first read of a changed page waits for the layers, and misses the target.
+The first version had 16 requests of a scan in flight instead of 64. At a load average of 165, that took 0.59 to 0.76 s on a directory and 2.4 to 2.5 s on the slow store.
+The 1.2 s in the first row is the time of a scan. Probably one checkpoint had that page and changes beyond the fork, so the page counted as changed.
+
+**The target is missed on the slow store,** where a scan waits for the slowest of about 570 requests. Its time also follows the retained log, not the database: with ten times the log,
+the first read of a changed page waits for the layers. Building layers ahead of reads, for the timelines that ask for it, would remove both.
