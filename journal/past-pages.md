@@ -43,7 +43,7 @@ expiring log is an eighth of the snapshot would bound that, and break the promis
 Three rules of the catalog follow, each from a case in which a branch would lose its snapshot:
 
 - An expiry that a racing hold lowers has no effect, because there is no snapshot at the hold.
-- A branch with pages expires only beyond its fork. A snapshot below it would belong to an ancestor, which could be deleted.
+- A branch with pages expires only beyond its fork. A snapshot at the fork would belong to the parent, just as the pin ends. Refusing the LSNs below it too keeps the rule simple.
 - A fork at exactly the first LSN of an expired log is refused, because it pins nothing.
 
 A branch's entry says whether its first LSN is the origin. Without that, a lost snapshot would look like a log that starts there, and give zeros.

@@ -261,3 +261,24 @@ fn terabyte_of_log_needs_few_layers() {
     let plan = PageHistory::new(&catalog, &spec).plan_read(Lsn((1 << 40) - 1));
     assert_eq!(plan.layers.len(), 1 + 7 * 5);
 }
+
+/// That expiry would end the branch's pin, and leave its snapshot with the parent.
+#[test]
+fn branch_that_expires_up_to_its_fork_outlasts_its_parent() {
+    let mut model = Model::new();
+    let (parent, child) = (TimelineId::from(1), TimelineId::from(2));
+    // The number selects LSN 2048.
+    let fork_number = 2048 * 8 + 2;
+    for (step, id, number) in [
+        (Step::Append, parent, u64::MAX / 7),
+        (Step::Branch, parent, fork_number),
+        (Step::Append, child, u64::MAX / 11),
+        (Step::Expire, child, fork_number),
+        (Step::Delete, parent, 0),
+    ] {
+        model.apply_step(step, model.catalog.get_timeline(id).unwrap(), number, child);
+    }
+    let spec = model.catalog.get_timeline(child).unwrap();
+    assert_eq!(spec.start_lsn, Lsn(2048));
+    model.check_timeline(spec, 1);
+}
