@@ -83,8 +83,20 @@ so reading ahead needed one rule: the queued batch is applied before any input t
 | The threads alone | 259 / 20,500 | 3.7; 0.92, of which 60% hedge timers |
 | With the consumer that does not hedge its own backlog, and the first five changes below | 11 / 163 | 4.8; 0.87 |
 | With all of them, at twice the load average | 48 / 399 | 4.8; 0.91 |
+| The same, twice, with the nodes on eight cores | 5.7 / 117; 22 / 210 | 4.0 and 4.4; 0.83 and 0.90 |
 
 **Threads alone did not end the collapse.** The consumer's change was needed too, and was not measured without them.
+
+The same load on an idle machine, alternately, with the nodes on eight cores, a `memory_limit` of 4 GiB and a `cache_size` of 7 GiB:
+
+| Build | Delivery p50, ms | p99, ms | Maximum, ms | Cores; the event loop's | Source changes | Peak MiB |
+|---|---|---|---|---|---|---|
+| `b0e24406` | 4,131; 5,358; 4,694 | 28,901; 31,834; 31,244 | 32,000 to 33,000 | 2.8 to 3.5; 0.98 | 82,000 to 106,000 | 4,500 to 4,580 |
+| `d21fdef8` | 12.5; 8.0; 7.5 | 425; 104; 105 | 2,003; 135; 163 | 3.6 to 3.7; 0.82 | 17,000 to 28,000 | 5,140 to 5,340 |
+
+**The server keeps up, but the p99 of 30 ms is still missed.** On the busy machine, the busiest source took 0.6 cores, so the event loop is the limit. Applying is now a small part of it. The consumer is a
+quarter, the allocator a fifth, and the kernel, decryption and copies another fifth. Reports, sweeps and checkpoints, which cost for each awake timeline, are much of the rest. I did not find out
+why sources change, nor what took 2 s in one run. The next step is to read and decode the sockets on a thread of their own, which also takes their buffers out of the loop's heap.
 
 ## Work beside the event loop
 
