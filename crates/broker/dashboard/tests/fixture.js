@@ -12,7 +12,7 @@ import { setTimeout } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 /** Only a failing test waits this long. */
-const TIMEOUT_MS = 180_000;
+const TIMEOUT_MS = 60_000;
 const RETRY_DELAY_MS = 200;
 
 export const binary = process.env.WALBROKER_TEST_BINARY ?? "walbroker";
@@ -46,7 +46,7 @@ export async function startCluster(...flags) {
 
 /** @type {(...parameters: string[]) => string} */
 export function runCommand(...parameters) {
-  return execFileSync(binary, [...parameters, `--timeout=${TIMEOUT_MS}ms`], { cwd, encoding: "utf8" }).trim();
+  return execFileSync(binary, parameters, { cwd, encoding: "utf8" }).trim();
 }
 
 /**
@@ -60,7 +60,7 @@ export async function waitUntilPassed(check) {
     try {
       return await check();
     } catch (error) {
-      if (Date.now() > deadline) throw error;
+      if (!(error instanceof assert.AssertionError) || Date.now() > deadline) throw error;
       await setTimeout(RETRY_DELAY_MS);
     }
   }

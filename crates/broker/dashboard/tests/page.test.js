@@ -163,7 +163,7 @@ test("shows the cause lines, the trim point and the leases", async () => {
     const { upload_lease, stream_source, stream_epoch, blockers } = status;
     for (const [name, value] of [
       ["Trim point", "LSN 0"],
-      ["Upload lease", `log node ${upload_lease.holder}, epoch ${upload_lease.epoch}`],
+      ["Upload lease", `log node ${upload_lease.holder}, epoch 1`],
       ["Streaming lease", `log node ${stream_source}, epoch ${stream_epoch.claim}.${stream_epoch.counter}`],
       ["Commits", blockers.commits],
       ["Trimming", blockers.trimming],
@@ -219,7 +219,7 @@ test("shows the age of a stale view, and no node as ok", async () => {
   await page.route("**/api/**", (route) => route.abort());
   await page.getByText("The view is stale").waitFor();
   const text = await page.locator("#warning").innerText();
-  assert.match(text, /^The view is stale, and \d+ (s|min) old: the broker gives no valid answer$/);
+  assert.match(text, /^The view is stale, and \d+ s old: the broker gives no valid answer$/);
   await page.waitForFunction((first) => document.querySelector("#warning")?.textContent !== first, text);
   assert.deepEqual((await page.locator("#summary dd").allTextContents()).slice(1), ["? of 3", "? of 1", "–"]);
   const readFilter = () => page.locator("main").evaluate((element) => getComputedStyle(element).filter);

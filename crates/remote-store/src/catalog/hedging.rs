@@ -128,6 +128,7 @@ mod tests {
         assert_eq!(run_requests(&[slow, slow, (10, Ok(3))]).await, (Ok(3), 3));
         assert_eq!(run_requests(&[slow, slow, slow]).await, (Ok(1), 3));
         assert_eq!(run_requests(&[slow, (10, TRANSIENT)]).await, (Ok(1), 2));
+        assert_eq!(run_requests(&[(30, TRANSIENT), slow]).await, (Ok(1), 2));
         assert_eq!(run_requests(&[slow, (10, PERMANENT)]).await, (PERMANENT, 2));
     }
 }

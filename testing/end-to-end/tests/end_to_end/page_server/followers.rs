@@ -79,14 +79,18 @@ async fn pages_stay_cached_through_compactions_and_return_after_a_restart() {
     assert!(sum_metric(&fixture, 0..2, "compactions_total").await > 0.0);
 
     fixture.crash_first_server().await;
-    for timeline in &fixture.timelines {
-        for page_number in 0..timeline.pages.len() as u32 {
-            wait_until("the page is prefetched", async || {
-                is_cached(&fixture, timeline, page_number).await
-            })
-            .await;
+    wait_until("every page is prefetched, and no other", async || {
+        for timeline in &fixture.timelines {
+            for page_number in 0..timeline.pages.len() as u32 {
+                if !is_cached(&fixture, timeline, page_number).await {
+                    return false;
+                }
+            }
         }
-    }
+        // The peer's entries also have space for later patches.
+        fixture.fetch_metric("cache_bytes").await <= sum_metric(&fixture, 1..2, "cache_bytes").await
+    })
+    .await;
     assert_eq!(fixture.fetch_metric("cache_misses_total").await, 0.0);
     fixture.store.add_fault(FaultRule::new(StoreFault::Refusal));
     verify_first_server(&fixture).await;
