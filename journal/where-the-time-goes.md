@@ -126,3 +126,73 @@ run of 100 s reaches. The run does not separate them from the slow machines.
 1. The log's merges grow with the retained bytes.
 2. At about 365 s, the page servers' store threads quadruple their work, all at once. That fits the first large compaction of every shard. The slowest server then lost its shards.
 3. At about 400 s the disks reach half of their budget, and offload incomplete segments: 131 MB/s of PUTs, and 164 MB/s of GETs of them.
+
+## The region at `477da55b`
+
+This build has the work that the first table prompted: bulk creation, catch-up that yields to commits, writers that spare a slow node, free lists on the event loop, and the end of the false
+failovers. The run measures them only together. Sizes, settings and method are as before, and all 20,010,360 timelines belong to the shares, so any of them may wake.
+
+**The machines are not the same.** They lost less to their hosts: 0.2 cores at the median log node, 1.3 at the 90th percentile and 2.5 at the worst. Some lacked AVX-512. A bare round trip took
+4.5 / 73 ms, and a bare sync 0.7 / 14 ms. A sixth of the nodes ran with jemalloc preloaded.
+
+| Phase | 50% / 90% / last | Single requests, p50 / p99 | Limit | Computing / kernel / disk / input / processor, % | Why the last were last |
+|---|---|---|---|---|---|
+| Start of empty nodes | 2.4 / 2.9 / 3.3 s | | 0.5 s | | |
+| Creation through the nodes | Clients: 190 / 202 / 204 s. Log nodes: 201 / 205 / 227 s | 20,000 timelines: 4.6 / 11 s | 5 s | 13 / 1 / 1 / 83 / 2 | All wait for the committer, which takes 2 cores. Every other log node spends 1.1 on the catalog |
+| Opening a million timelines, with 26 GB | 7.4 / 10.7 / 17.3 s | | 5 s | 29 / 19 / 5 / 28 / 18 | Not traced |
+| **Steady load** | Each generator's commit p99 | Commit | | | |
+| A third of the appends | 29 / 109 / 287 ms | 12 / 84 ms | 5.7 / 73 ms | 30 / 22 / 22 / 9 / 17 | Slower machines |
+| All 3 million a second | 2.2 / 12 / 67 s | 98 ms / 6.6 s; **3.7% failed** | 6.3 / 46 ms | 41 / 14 / 1 / 9 / 35 | The four cores: the loop waits for one for a third of the time |
+| **A zone's loss for 20 s** | Page servers have two sources again | Delivery stall, calm and in the loss | | | |
+| A third | 10.5 / over 20 s | 16 / 98 ms, and 22 / 377 ms | 5 / 95 ms | 36 / 20 / 18 / 12 / 14 | The median generator's commit p99 stayed under 100 ms, but the fleet's was 18 s, and 1.6% failed. That fits slow survivors |
+| All | Over 20 s | 2.2 / 14 s, and 4.6 / 19 s | | 42 / 14 / 3 / 6 / 34 | Overloaded page servers; 18% of the appends failed |
+| **Its return** | Log nodes have caught up | Commit, for 20 s | | Of the survivors | |
+| A third | 19 / 29 / over 60 s | 23 ms / 4.6 s | 0.6 s | 46 / 19 / 10 / 5 / 21 | Not their own machines this time. Not traced |
+| All | Over 35 s | 819 ms / 24 s | 2 s | 53 / 11 / 0 / 1 / 35 | Overload; 26% failed |
+
+A page server's main thread had 38 / 13 / 0 / 27 / 23 at a third of the load, and 46 / 17 / 0 / 2 / 35 at all of it. No read was wrong, and every active timeline reopened with all its acknowledged records.
+
+| Case, at a third of the appends | Result |
+|---|---|
+| 15,000 wake-ups a second for 10 s | The first commit took 48 / 221 ms, against 38 / 205 ms |
+| 5,000 single creations a second for 20 s | All succeeded, in 0.32 / 1.2 s |
+| The broker restarts | 90% of its 4.4 million registrations after 9.7 s, and all after 13.7 s |
+| A log node returns with an empty disk | 667,000 replicas verified after 40 s. No append failed |
+| A page server restarts after SIGKILL | Ready after 19 s, and with two sources after 32 s. **The fleet's stall p99 was 4.3 s,** although its shards have followers. Not traced |
+
+### What changed
+
+- With 20 million timelines and a third of the appends, the commit p99 fell from 10 s to 84 ms, and at the return from 20 to 4.6 s. In the first seconds after the return, the median commit took 74 ms instead of 1.1 s.
+- The log carries 2.88 million appends a second instead of 1.96. `_int_malloc` no longer leads the event loop's profile, and jemalloc gains nothing there: 40% against 41% computing.
+- **Delivery got worse at the whole load:** its stall's median rose from 143 ms to 2.2 s, and 28,000 reads timed out instead of 5,700. The page servers now receive half as much again, and a lagging one no longer slows its writers.
+  Shard ownership still cascades then: eight servers ended with none.
+- The seven page servers with jemalloc took 1.16 cores against 1.70, and their main thread was idle for 28% against 4%. In the one profile of the others, `malloc_trim` and the clearing of pages led with 14%.
+  They had reached the size above which they release memory, which does nothing under jemalloc. That cost it 0.8 GiB more. This is the cheapest next experiment.
+
+### Eleven minutes again
+
+Nine log nodes as before, with a budget of 22 GiB, which is all that their disks had. The worst log node lost 2 cores. A bare round trip took 3.4 / 22 ms, and a bare sync 0.7 / 6 ms.
+
+| Seconds | Commit p50, ms | Failed appends | Log node: merges' cores; MB/s written and read | Page server: cores of the main thread and of the store threads | Checkpoint PUTs, MB/s |
+|---|---|---|---|---|---|
+| 15 to 35 | 11, and 42 at p99 | 0 | 0.01; 104 and 17 | 0.44 and 0.14 | 101 |
+| 200 to 260 | 13 to 15 | 0.1% | 0.05; 124 and 53 | 0.52 and 0.23 | 168 |
+| 400 to 460 | 12 to 15 | 0 | 0.23; 159 and 91 | 0.54 and 0.24 | 182 |
+| 500 to 560 | 11 to 12 | 0 | 0.28; 174 and 103 | 0.50 and 0.25 | 195 |
+| 598 to 618 | 24, and 7,300 at p99 | 0.2% | 0.27; 147 and 123 | 0.63 and 0.75 | 500 |
+| The loss, 620 to 640 | 295 | 29% | | | |
+
+The fleet was steady for 580 s. Offloading (177 MB/s) and the large compactions then began together, just before the loss, and by 690 s two thirds of the appends failed. The stall's p99 was
+56 ms in the first minute, 442 ms before the loss and 590 ms in it. **The answer to the first question is still no.**
+
+## What stands in the way
+
+No phase is within twice its limit at the median, except the opening of timelines. The commit p99 at a third of the load is at the network's own.
+
+| Obstacle | The measurement |
+|---|---|
+| These machines | A bare round trip's p99 is 20 to 95 ms, so the target of 30 ms can be neither met nor refuted here. It needs dedicated cores and a real network |
+| Two threads have no slack | At the whole load a page server's main thread is idle for 2% of the time, and a log node's event loop for 9%. A zone's loss and return need more |
+| Nothing moves load off a slow log node | Once a zone is gone, each slow survivor is in every quorum of its timelines |
+| Background work starts everywhere at once | Both long runs went into overload when offloading and compaction began, and did not leave it. Disks large enough to avoid offloading were not available |
+| The catalog takes 10 µs for each timeline, and a core on every node | Creation takes 40 times its limit |
