@@ -1,7 +1,7 @@
 //! Recoveries that start while no node answers, on a store that may hide a promotion.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use walbroker_core::Lsn;
@@ -22,9 +22,13 @@ async fn upload_current_segment(fixture: &Fixture) {
     .await;
 }
 
-/// Makes `copy_path` a current copy of the fixture's store. Until the next call, it hides later batches.
-async fn update_store_copy(fixture: &Fixture, copy_path: &Path) {
-    let store_path = fixture.cluster.get_settings().directory.join("store");
+fn get_store_path(fixture: &Fixture) -> PathBuf {
+    fixture.cluster.get_settings().directory.join("store")
+}
+
+/// Makes `copy_path` a current copy of the fixture's store, which hides later batches.
+async fn create_store_copy(fixture: &Fixture, copy_path: &Path) {
+    let store_path = get_store_path(fixture);
     let snapshot_path = copy_path.with_extension(rand::random::<u32>().to_string());
     wait_until("a copy succeeds", async || {
         _ = fs::remove_dir_all(&snapshot_path);
@@ -33,9 +37,13 @@ async fn update_store_copy(fixture: &Fixture, copy_path: &Path) {
         read_output(&mut command).await.is_ok()
     })
     .await;
-    let link_path = copy_path.with_extension("link");
-    std::os::unix::fs::symlink(snapshot_path, &link_path).unwrap();
-    fs::rename(link_path, copy_path).unwrap();
+    replace_link(copy_path, &snapshot_path);
+}
+
+fn replace_link(path: &Path, target_path: &Path) {
+    let link_path = path.with_extension("link");
+    std::os::unix::fs::symlink(target_path, &link_path).unwrap();
+    fs::rename(link_path, path).unwrap();
 }
 
 /// Starts the recovery of `backup` from `copy_path` while all nodes are down. Once it has chosen its
@@ -52,7 +60,8 @@ async fn start_recovery_without_nodes(
     fixture.cluster.stop_nodes().await.unwrap();
     backup.spawn_server().unwrap();
     wait_for_log_message(backup, "redo starts").await;
-    update_store_copy(fixture, copy_path).await;
+    // A second copy would lack the batches that the starting nodes may commit.
+    replace_link(copy_path, &get_store_path(fixture));
     fixture.cluster.start_nodes().await.unwrap();
 }
 
@@ -65,7 +74,7 @@ async fn promotion_that_the_store_hid_while_no_node_answered_ends_no_recovery() 
     let standby = fixture.start_standby("standby", "").await;
     fixture.insert_rows(1).await;
     upload_current_segment(&fixture).await;
-    update_store_copy(&fixture, &copy_path).await;
+    create_store_copy(&fixture, &copy_path).await;
     fixture.insert_rows(1).await;
     let timeline = fixture.run_failover(&standby).await;
     fixture.attach_primary(standby, &timeline).await;
@@ -92,7 +101,7 @@ async fn recovery_that_starts_without_nodes_ends_once_they_return() {
     fixture.insert_rows(1).await;
     upload_current_segment(&fixture).await;
     fixture.insert_rows(1).await;
-    update_store_copy(&fixture, &copy_path).await;
+    create_store_copy(&fixture, &copy_path).await;
     start_recovery_without_nodes(&mut fixture, &mut backup, &copy_path).await;
     let condition = "NOT pg_is_in_recovery()";
     backup.wait_for_condition(condition).await.unwrap();
