@@ -18,5 +18,6 @@ check_chart() {
     read -ra arguments <<<"$line"
     { "$BINARY_PATH" "${arguments[@]}" || true; } 2>&1 | tee /dev/stderr | grep -F 'cannot read the TLS file /etc/walbroker/tls/'
   done <"$TEMPORARY_DIRECTORY/commands"
+  helm template test deploy/helm/walbroker "${values[@]}" --set-json 'gateway.settings={"threads": 2}' | grep -x ' *threads = 2'
   grep -F "rust:$(grep -oP '^rust-version = "\K[^"]+' Cargo.toml)-" deploy/Containerfile
 }

@@ -60,7 +60,9 @@ pub struct Page {
 pub enum PageReadError {
     #[error("timeline {0} is not in the catalog")]
     UnknownTimeline(TimelineId),
-    #[error("timeline {0} has an external consumer, so no page server holds its pages")]
+    #[error(
+        "timeline {0} has no page server, but an external consumer or none, so it has no pages"
+    )]
     ExternalConsumer(TimelineId),
     #[error("page server {node} refused the read: {}", status.message())]
     Refused { node: NodeId, status: Status },

@@ -11,7 +11,11 @@ apiVersion: v1
 kind: ConfigMap
 metadata: {name: {{ $name }}}
 data:
-  {{ .role }}.toml: {{ toToml .values.settings | quote }}
+  # toToml would write each number of a values file as a float, which no setting accepts.
+  {{ .role }}.toml: |
+    {{- range $key, $value := .values.settings }}
+    {{ $key }} = {{ toJson $value }}
+    {{- end }}
 ---
 apiVersion: v1
 kind: Service
