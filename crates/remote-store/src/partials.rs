@@ -70,6 +70,9 @@ impl PartialSegments<'_> {
         data: Bytes,
         mode: ArchiveMode,
     ) -> Result<ArchiveOutcome, StoreError> {
+        // A sweep during the reads must expect the PUT that follows them.
+        let duration = self.store.get_max_write_duration(data.len() as u64);
+        (self.store.get_pending_uploads()).extend_deadline(self.timeline, duration);
         let partials = PartialSegments {
             own_bytes: Some((start_lsn, &data)),
             ..*self

@@ -56,19 +56,27 @@ impl World {
         time.filter(|_| self.store.segments.contains_key(&(timeline, index)))
     }
 
-    /// Returns whether a PUT of a segment or partial segment is in flight, or follows a read that is. It
-    /// stands in for the knowledge of its sender, and for the last sweep, which no run is long enough to reach.
-    pub(crate) fn has_pending_upload(&self, timeline: TimelineId) -> bool {
-        use StoreRequest::{CompareSegment, PutPartial, PutSegment, ReadPartials};
+    fn has_pending_put(&self, timeline: TimelineId) -> bool {
+        use StoreRequest::{CompareSegment, PutPartial, PutSegment};
         self.events.values().any(|event| match &**event {
             Event::Store(PutSegment(id, ..) | CompareSegment(id, ..), _) => *id == timeline,
             Event::Store(PutPartial(task, _), _) => task.timeline == timeline,
+            _ => false,
+        })
+    }
+
+    /// Returns whether a PUT of a segment or partial segment is in flight, or follows a read that is. It
+    /// stands in for the knowledge of its sender, and for the last sweep, which no run is long enough to reach.
+    pub(crate) fn has_pending_upload(&self, timeline: TimelineId) -> bool {
+        use StoreRequest::ReadPartials;
+        let has_pending_read = self.events.values().any(|event| match &**event {
             Event::Store(ReadPartials(task, _), _)
             | Event::Input(_, Input::StoreReply(ReadPartials(task, _), _)) => {
                 task.timeline == timeline && matches!(task.procedure, Procedure::Archive(..))
             }
             _ => false,
-        })
+        });
+        has_pending_read || self.has_pending_put(timeline)
     }
 
     pub(crate) fn delete_garbage_segment(
@@ -183,8 +191,8 @@ impl Simulation {
     }
 
     /// Returns whether a PUT of log bytes of `timeline` has yet to take effect.
-    pub fn has_pending_upload(&self, timeline: TimelineId) -> bool {
-        self.world.has_pending_upload(timeline)
+    pub fn has_pending_put(&self, timeline: TimelineId) -> bool {
+        self.world.has_pending_put(timeline)
     }
 
     /// Runs a converged fleet until every policy is fulfilled and no garbage is stored.

@@ -126,9 +126,9 @@ fn offload_that_lands_after_a_restart_is_deleted() {
             simulation.commit_bytes(SEGMENT_BYTES - 900);
             simulation.wait_until(5, |it| it.get_stored_lsn(TIMELINE).0 == SEGMENT_BYTES);
         }
-        assert!(simulation.has_pending_upload(TIMELINE));
+        assert!(simulation.has_pending_put(TIMELINE));
         simulation.run_seconds(10);
-        assert!(!simulation.has_pending_upload(TIMELINE));
+        assert!(!simulation.has_pending_put(TIMELINE));
         simulation.check_convergence();
         let expected = Vec::from_iter((!is_segment_complete).then_some(Lsn(0)..Lsn(900)));
         assert_eq!(simulation.list_partials(TIMELINE), expected);
