@@ -78,3 +78,26 @@ exclusion without the store. Thirteen further runs passed, with absences from 14
 restart, and the last peer's death up to 500 ms after it. All of 3,000 seeds commit within 4 s, so I found no race in the state machines. Two reopenings of the sessions are
 normal for a node that learns of its exclusion only after its start. That implies that the catalog still lacked the exclusion 8 s after the store's return, and the node's
 admission needed the same commit path. The simulation does not run the driver of that path, which is where I would look next.
+
+## After the work on the stall
+
+An idle machine, the unchanged scenario, three runs of each commit in turn. The run measures the changes only together: [the stall](failover-stall.md),
+[the log node](log-node-capacity.md) and [the page server](page-server-speed.md) have their parts. No append failed, and only expectations were violated.
+
+| | `b0e24406` | `945cb6ac` |
+|---|---|---|
+| Stall p99, ms | 32.5, 26.6, 22.0 | 19.3, 15.9, 14.5 |
+| Stall maximum, ms | 37, 49, 30 | 34, 20, 20 |
+| Calm stall p99, ms | 8.6, 6.3, 10.6 | 6.1, 18.4, 10.0 |
+| Commit p50, ms | 2.4, 2.6, 2.8 | 2.1, 2.5, 2.4 |
+| Commit p99, ms | 8.5, 8.9, 29.8 | 7.2, 26.8, 7.7 |
+| Commit p99 in the fault, ms | 26, 58, 37 | 19, 19, 22 |
+| Wake-up p99, ms; in the fault | 20, 22, 61; 66, 122, 94 | 16, 52, 17; 43, 43, 55 |
+| Catch-up, s | 6.3, 7.5, 5.6 | 4.5, 5.0, 5.5 |
+| Disk bytes per byte: written; read | 2.16 to 2.17; 1.17 | 2.10 to 2.13; 0.83 to 0.84 |
+| Cores of log nodes; of page servers | 3.1 to 3.3; 2.0 to 2.2 | 2.7 to 2.9; 1.9 to 2.0 |
+| Peak MiB of a log node; of a page server | 623 to 656; 2,490 to 2,570 | **851 to 882**; 2,710 to 2,830 |
+
+- The old commit's stall was lower here than the 24 to 78 ms above, so three runs do not bound its tail.
+- A log node's peak grew by about 220 MiB, and now misses its bound. The larger append buffer accounts for about 85 MiB. The rarer `malloc_trim` is the suspect for the rest, which was not measured.
+- One run of each commit had a calm commit p99 near 28 ms. That was not traced.
