@@ -33,3 +33,9 @@ The worst case reads all 288 windows on each replica, two small reads each. A tr
 
 Every answer is a lower bound, because a sample is dated after its commit. A replica that was cut off answers too low without knowing it, so the client
 takes the maximum, and calls it exact only with two exact answers. A property test compares each answer with the true history under random flushes and crashes.
+
+## A stale answer after a crash of all replicas
+
+The independent history check found an exact answer that lacked acknowledged bytes, for times up to 7.5 s after all three replicas had crashed, and a branch by time
+that forked there. A crash forgets the last commits, and a verified replica offered its loaded `commit_lsn` as current until the tail was recovered. A replica's
+commit LSN now counts only once it has reached the end of the log that it loaded. Saving every commit would also have fixed it, at a write for each.

@@ -17,7 +17,7 @@ const SLOT_MILLIS: u64 = 500;
 /// One replica's commits in one window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitSeries {
-    /// The commit LSN before the first sample, unless the replica was unverified.
+    /// The commit LSN before the first sample, unless the replica was unverified or had forgotten it.
     previous_lsn: Option<Lsn>,
     /// Pairs of varints: the increase of the slot and of the LSN, from zero.
     deltas: Vec<u8>,

@@ -114,6 +114,7 @@ impl Replica {
             },
             saved_commit_lsn: acceptor.commit_lsn,
             sampled_commit_lsn: acceptor.commit_lsn,
+            loaded_end_lsn: acceptor.end_lsn,
             is_save_scheduled: false,
             catch_up_target: ObservedCommit::default(),
             needs_maintenance: true,

@@ -49,6 +49,8 @@ pub(crate) struct Replica {
     pub(crate) saved_commit_lsn: Lsn,
     /// The `commit_lsn` of the last [`walbroker_core::progress::CommitSample`].
     pub(crate) sampled_commit_lsn: Lsn,
+    /// The end of the log that this process found. A crash forgets how much of it was committed.
+    pub(crate) loaded_end_lsn: Lsn,
     /// Whether the timeline is in [`Context::commit_saves`].
     pub(crate) is_save_scheduled: bool,
     pub(crate) observed_commit: ObservedCommit,

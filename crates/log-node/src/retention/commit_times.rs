@@ -123,17 +123,14 @@ impl Retention {
         spec: TimelineSpec,
         unix_millis: u64,
     ) -> anyhow::Result<LsnAtTime> {
-        let progress = self
-            .queries
-            .query_node(move |node| node.find_progress(spec.id));
-        let progress = progress
-            .await
-            .flatten()
-            .context("the node has no replica")?;
+        let state = (self.queries).query_node(move |node| {
+            Some((node.find_progress(spec.id)?, node.has_stale_commit(spec.id)))
+        });
+        let (progress, is_stale) = state.await.flatten().context("the node has no replica")?;
         let (sender, receiver) = oneshot::channel();
         _ = self.times.send(TimeMessage::Lookup(spec.id, sender));
         let recent_series = receiver.await.context("the node is stopping")?;
-        let current_lsn = progress.is_verified.then_some(progress.commit_lsn);
+        let current_lsn = (progress.is_verified && !is_stale).then_some(progress.commit_lsn);
         let search = async |stored_periods: Vec<Range<u64>>| {
             let recent_periods = recent_series.iter().map(|(period, _)| period.clone());
             let periods = Vec::from_iter(stored_periods.iter().cloned().chain(recent_periods));

@@ -412,3 +412,38 @@ async fn missing_segment_is_a_finding_until_it_expires() {
     expire_segments(&cluster.connect_client().await, &log, 2).await;
     wait_for_status_text(&cluster, "segment is missing", false).await;
 }
+
+#[tokio::test]
+async fn exact_lsn_after_a_reboot_of_all_replicas_has_every_acknowledged_byte() {
+    let (mut cluster, client, _) = start_cluster().await;
+    let log = Log::create(&client).await;
+    let writer = client.open_writer(log.timeline).await.unwrap();
+    writer.append(vec![0; 5]).await.unwrap();
+    for name in LOG_NODES {
+        cluster.get_node_mut(name).kill_process().unwrap();
+        std::fs::remove_dir_all(&cluster.get_node(name).runtime_directory).unwrap();
+    }
+    drop(writer);
+    // An exact answer may lag by a second.
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    let mut time = std::time::SystemTime::now();
+    for name in LOG_NODES {
+        cluster.get_node_mut(name).start_process().unwrap();
+    }
+    wait_until("the answer for the present is exact", async || {
+        let answer = client.find_lsn(log.timeline, std::time::SystemTime::now());
+        let answer = answer.await.ok().filter(|answer| answer.is_exact);
+        (answer.inspect(|answer| assert_eq!(answer.lsn, Lsn(5)))).is_some()
+    })
+    .await;
+    let end_time = std::time::SystemTime::now();
+    while time < end_time {
+        let answer = client.find_lsn(log.timeline, time).await;
+        let answer = answer.ok().filter(|answer| answer.is_exact);
+        assert!(
+            answer.is_none_or(|answer| answer.lsn == Lsn(5)),
+            "{answer:?}"
+        );
+        time += Duration::from_millis(100);
+    }
+}
