@@ -148,7 +148,15 @@ async fn repeat_crashed_promotion(has_history_file: bool) {
     let sql = format!("SELECT pg_create_physical_replication_slot('{slot}', true)");
     standby.run_query(&sql).await.unwrap();
     std::fs::remove_file(standby.data_directory.join("standby.signal")).unwrap();
-    crash_and_restart(&mut standby).await;
+    standby.stop_server(Signal::QUIT).await.unwrap();
+    // A standby restores its last file repeatedly, and unlinks the old copy before it renames the new one.
+    // A promotion has left that loop, so its crash cannot fall in between.
+    let wal_directory = standby.data_directory.join("pg_wal");
+    let last_path = wal_directory.join(format_file_name((end_lsn.0 - 1) / SEGMENT_BYTES));
+    if !last_path.exists() {
+        std::fs::rename(wal_directory.join("RECOVERYXLOG"), last_path).unwrap();
+    }
+    standby.start_server().await.unwrap();
     if has_history_file {
         let content = format!("1\t{}\tno recovery target specified\n", format_lsn(end_lsn));
         let name = "standby/pg_wal/00000002.history";
