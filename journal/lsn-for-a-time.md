@@ -39,3 +39,6 @@ takes the maximum, and calls it exact only with two exact answers. A property te
 The independent history check found an exact answer that lacked acknowledged bytes, for times up to 7.5 s after all three replicas had crashed, and a branch by time
 that forked there. A crash forgets the last commits, and a verified replica offered its loaded `commit_lsn` as current until the tail was recovered. A replica's
 commit LSN now counts only once it has reached the end of the log that it loaded. Saving every commit would also have fixed it, at a write for each.
+
+A second check showed that this rule is too narrow. Replicas that are paused just after an acknowledgement date the commit at their return, and their window has no gap.
+That is a known issue. The general rule would be that no time is exact at which a replica held bytes of unknown state for over a second, which needs that interval in the series.

@@ -447,3 +447,26 @@ async fn exact_lsn_after_a_reboot_of_all_replicas_has_every_acknowledged_byte() 
         time += Duration::from_millis(100);
     }
 }
+
+/// A replica dates a commit when it learns of it. The pause must precede that, so the test repeats it.
+#[tokio::test]
+#[should_panic(expected = "an exact LSN lacks acknowledged bytes")]
+async fn known_issue_exact_lsn_lacks_a_commit_just_before_a_pause_of_the_replicas() {
+    let (mut cluster, client, _) = start_cluster().await;
+    for _ in 0..20 {
+        let timeline = Log::create(&client).await.timeline;
+        let writer = client.open_writer(timeline).await.unwrap();
+        writer.append(vec![0; 5]).await.unwrap();
+        for name in LOG_NODES {
+            cluster.get_node_mut(name).pause_process().unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        let time = std::time::SystemTime::now();
+        for name in LOG_NODES {
+            cluster.get_node_mut(name).resume_process().unwrap();
+        }
+        let answer = client.find_lsn(timeline, time).await.ok();
+        let is_wrong = answer.is_some_and(|answer| answer.is_exact && answer.lsn < Lsn(5));
+        assert!(!is_wrong, "an exact LSN lacks acknowledged bytes");
+    }
+}
