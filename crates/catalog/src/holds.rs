@@ -1,8 +1,8 @@
 //! Named holds: each keeps a timeline's log from its LSN on, until its owner advances or releases it.
 //!
-//! The changes of holds commute with their own repetitions and late copies. An advance or a release
-//! names the hold's id, so it cannot affect a later hold with the same name. They therefore need no
-//! conflict with any other change, and a tenant's holds delay no move.
+//! An advance or a release names the hold's id, so it cannot affect a later hold with the same name,
+//! and needs no conflict. A creation conflicts with any change of the timeline's holds, so a late
+//! one revives no released hold. None conflicts with a change of the fleet, so holds delay no move.
 
 use std::collections::BTreeMap;
 
@@ -193,7 +193,7 @@ fn build_unknown_hold(timeline: TimelineId, name: &str) -> CatalogError {
 
 #[cfg(test)]
 mod tests {
-    use walbroker_core::{FormatLevel, TenantId};
+    use walbroker_core::{FormatLevel, NodeId, TenantId};
 
     use super::*;
     use crate::testing::{build_catalog, create_timelines};
@@ -327,7 +327,7 @@ mod tests {
         let (timeline, change) = (TIMELINE, build_creation("backup", 0));
         let proposals = [
             &build_proposal(1, Change::ChangeHold { timeline, change }),
-            &build_proposal(2, Change::DeleteTimeline(timeline)),
+            &build_proposal(2, Change::AdvanceGeneration(NodeId(0))),
         ];
         let (batch, decisions) = catalog.plan_group(&proposals, &[]);
         assert_eq!(decisions, vec![Decision::Applied(batch.version); 2]);

@@ -78,7 +78,7 @@ pub use links::TimelineLink;
 pub use listing::{CatalogCounts, Listing, MAX_PAGE_TIMELINE_COUNT, TimelinePage};
 pub use moves::PlannedMove;
 pub use placement::TimelineRequest;
-pub use proposal::{Decision, MAX_CHANGES_PER_COMMIT, Proposal};
+pub use proposal::{Decision, MAX_CHANGES_PER_COMMIT, MAX_PROPOSAL_AGE, Proposal};
 pub use relay::RELAY_RING_COUNT;
 pub use retention::{Expiry, ExpiryLimit, RetentionPolicy, RetentionScope};
 pub use snapshot::{MAX_PART_TIMELINE_COUNT, SnapshotIndex, SnapshotObject, SnapshotPart};

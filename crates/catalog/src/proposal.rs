@@ -1,19 +1,28 @@
 //! Combines independent requests into one batch, and applies each request at most once.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::FxHashMap;
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use super::creations::CreationPlanner;
-use super::{Batch, Catalog, CatalogError, Change, TimelineRequest, TimelineSpec};
+use super::tables::EntryVersions;
+use super::{
+    Batch, Catalog, CatalogError, Change, HoldChange, LimitScope, RetentionScope, TimelineRequest,
+    TimelineSpec,
+};
 
 /// The limit on the changes of one commit. Every node holds a whole batch in memory to apply it.
 pub const MAX_CHANGES_PER_COMMIT: usize = 1_000_000;
 
+/// How many versions `base_version` may lag. It bounds the batches that a commit searches.
+pub const MAX_PROPOSAL_AGE: u64 = 4096;
+
 /// An atomic request to change the catalog. Any process may commit it, and several may try.
 ///
 /// The chain records its outcome before its author gets an answer, so a late copy, as from a node
-/// that was frozen, has no effect. It conflicts if a node, timeline or PostgreSQL lineage that it
-/// changes has changed after `base_version`.
+/// that was frozen, has no effect. It conflicts if an entry that it changes was set after
+/// `base_version`, even to the value that it had. The timelines of a PostgreSQL lineage are one entry.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Proposal {
     /// The batch that applies or rejects the proposal lists it.
@@ -35,6 +44,14 @@ impl Proposal {
     /// Returns what counts toward [`MAX_CHANGES_PER_COMMIT`].
     pub fn get_change_count(&self) -> usize {
         self.creations.len() + self.changes.len()
+    }
+
+    /// Returns whether it only advances and releases holds. Those changes name the hold's id, so
+    /// a late one is harmless, and the owners of one timeline's holds can share a commit.
+    fn is_commutative(&self) -> bool {
+        self.creations.is_empty() && self.changes.iter().all(|change| {
+            matches!(change, Change::ChangeHold { change, .. } if !matches!(change, HoldChange::Create { .. }))
+        })
     }
 
     /// Returns the result of `creations`, in order, from the batch that applies the proposal.
@@ -85,6 +102,7 @@ pub enum Decision {
 struct Footprint {
     nodes: FxHashMap<NodeId, CatalogVersion>,
     timelines: FxHashMap<TimelineId, CatalogVersion>,
+    entries: EntryVersions,
     fleet_version: CatalogVersion,
     applied_ids: FxHashMap<u128, CatalogVersion>,
     rejected_ids: FxHashMap<u128, CatalogVersion>,
@@ -98,6 +116,7 @@ impl Footprint {
             .extend(batch.nodes.iter().map(|node| (node.id, version)));
         let ids = iter_ids(batch).filter(|id| needs_timelines || id.has_postgres_format());
         (self.timelines).extend(ids.map(|id| (to_conflict_key(id), version)));
+        self.entries.add_changes(&batch.tables, version);
         self.applied_ids
             .extend(batch.request_ids.iter().map(|&id| (id, version)));
         self.rejected_ids
@@ -119,6 +138,53 @@ impl Footprint {
         nodes
             .chain(timelines)
             .any(|version| version > Some(&base_version))
+            || self.entries.overlaps_changes(&batch.tables, base_version)
+    }
+
+    /// Lists the entries that `proposal` sets at `version`, even if they keep their values: its author
+    /// may be overriding an earlier request that has timed out. An entry that is listed after
+    /// `base_version` already stops that request.
+    fn add_assignments(&mut self, proposal: &Proposal, version: CatalogVersion) {
+        fn add_key<K: Ord>(
+            versions: &mut BTreeMap<K, CatalogVersion>,
+            key: K,
+            [base_version, version]: [CatalogVersion; 2],
+        ) {
+            if versions.get(&key) <= Some(&base_version) {
+                versions.insert(key, version);
+            }
+        }
+        let (entries, versions) = (&mut self.entries, [proposal.base_version, version]);
+        for change in &proposal.changes {
+            match *change {
+                Change::SetRetentionPolicy { scope, .. } => match scope {
+                    RetentionScope::Cluster => add_key(&mut entries.cluster_policy, (), versions),
+                    RetentionScope::Tenant(id) => {
+                        add_key(&mut entries.tenant_policies, id, versions)
+                    }
+                    RetentionScope::Timeline(id) => {
+                        add_key(&mut entries.timeline_policies, id, versions)
+                    }
+                },
+                Change::SetTenantLimit { scope, .. } => match scope {
+                    LimitScope::Default => add_key(&mut entries.default_limit, (), versions),
+                    LimitScope::Tenant(id) => add_key(&mut entries.tenant_limits, id, versions),
+                },
+                Change::PutDatabase(ref database) => {
+                    add_key(&mut entries.databases, database.timeline, versions)
+                }
+                Change::SetConsumer { timeline, .. } => {
+                    add_key(&mut entries.consumer_versions, timeline, versions)
+                }
+                Change::SetNodeState { node, .. } => {
+                    add_key(&mut entries.node_versions, node, versions)
+                }
+                Change::AssignShard { shard, .. } => {
+                    add_key(&mut entries.shard_versions, shard, versions)
+                }
+                _ => {}
+            }
+        }
     }
 }
 
@@ -200,6 +266,7 @@ impl Catalog {
         }
         catalog.version = self.version.next();
         let mut batch = catalog.compute_batch(self);
+        (catalog.tables).list_entries(&group.footprint.entries, self.version, &mut batch.tables);
         batch.timelines.append(&mut new_specs);
         batch.timelines.sort_unstable_by_key(|spec| spec.id);
         batch.request_ids = group.applied_ids;
@@ -306,11 +373,15 @@ impl Group {
             Ok(mut next) => {
                 let effect = next.compute_batch(&self.catalog);
                 if effect.is_empty() {
+                    self.footprint.add_assignments(proposal, next.version);
                     Decision::Unchanged
-                } else if self.is_rejected(proposal) || self.has_conflict(&effect, base_version) {
+                } else if self.is_rejected(proposal)
+                    || !proposal.is_commutative() && self.has_conflict(&effect, base_version)
+                {
                     Decision::Conflict
                 } else {
                     self.footprint.add_batch(&effect, true);
+                    self.footprint.add_assignments(proposal, next.version);
                     next.version = self.catalog.version;
                     self.catalog = next;
                     return self.record_application(proposal);

@@ -3,6 +3,8 @@
 //! Every scope holds all of them, because the batch that brings a timeline into a node's scope does
 //! not repeat the timeline's entries.
 
+use std::collections::BTreeMap;
+
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use walbroker_core::{
@@ -18,8 +20,19 @@ use super::{
 /// The new value of each changed key, or `None` for a removed key.
 pub type MapChanges<K, V> = Vec<(K, Option<V>)>;
 
+/// With what a change of a map's entry conflicts.
+#[derive(Clone, Copy, PartialEq)]
+enum TableKind {
+    /// With a proposal from an earlier version that changes the entry, and with every conditional proposal.
+    Fleet,
+    /// With a proposal from an earlier version that changes the entry.
+    Setting,
+    /// With nothing: the commit computes the value from the current one, so a late change is harmless.
+    Derived,
+}
+
 macro_rules! define_tables {
-    ($($(#[$attribute:meta])* $name:ident: $key:ty => $value:ty = $tag:literal,)*) => {
+    ($($(#[$attribute:meta])* $name:ident: $key:ty => $value:ty = $tag:literal as $kind:ident,)*) => {
         /// The maps at one version.
         #[derive(Clone, Debug, Default)]
         pub(super) struct Tables {
@@ -34,7 +47,38 @@ macro_rules! define_tables {
 
         define_message!(TableChanges { $($name = $tag),* });
 
+        /// The last version at which some batches list each entry that is not [`TableKind::Derived`].
+        #[derive(Clone, Debug, Default)]
+        pub(super) struct EntryVersions {
+            $(pub(super) $name: BTreeMap<$key, CatalogVersion>,)*
+        }
+
+        impl EntryVersions {
+            pub(super) fn add_changes(&mut self, changes: &TableChanges, version: CatalogVersion) {
+                $(if TableKind::$kind != TableKind::Derived {
+                    add_versions(&mut self.$name, &changes.$name, version);
+                })*
+            }
+
+            /// Returns whether an entry of `changes` is listed after `base_version`.
+            pub(super) fn overlaps_changes(&self, changes: &TableChanges, base_version: CatalogVersion) -> bool {
+                $(changes.$name.iter().any(|(key, _)| self.$name.get(key) > Some(&base_version)))||*
+            }
+        }
+
+        impl TableChanges {
+            /// Returns whether a plan for the fleet may rest on a changed entry.
+            pub(super) fn has_fleet_change(&self) -> bool {
+                $(TableKind::$kind == TableKind::Fleet && !self.$name.is_empty())||*
+            }
+        }
+
         impl Tables {
+            /// Adds to `changes` the current value of each entry that `versions` has after `base_version`.
+            pub(super) fn list_entries(&self, versions: &EntryVersions, base_version: CatalogVersion, changes: &mut TableChanges) {
+                $(list_map_entries(&self.$name, &versions.$name, base_version, &mut changes.$name);)*
+            }
+
             pub(super) fn compute_changes(&self, previous: &Self) -> TableChanges {
                 TableChanges {
                     $($name: compute_map_changes(&previous.$name, &self.$name),)*
@@ -48,37 +92,37 @@ macro_rules! define_tables {
     };
 }
 
-// Each line has a map's name, key, value and tag. docs/storage-formats.md says how to add one.
+// Each line has a map's name, key, value, tag and kind. docs/storage-formats.md says how to add one.
 define_tables! {
-    links: TimelineId => TimelineLink = 1,
+    links: TimelineId => TimelineLink = 1 as Fleet,
     /// The deleted timelines of each lineage that has a live one.
-    lineage_gaps: TimelineId => () = 2,
-    admissions: NodeId => Admission = 3,
-    lost_disks: NodeId => Generation = 4,
+    lineage_gaps: TimelineId => () = 2 as Fleet,
+    admissions: NodeId => Admission = 3 as Fleet,
+    lost_disks: NodeId => Generation = 4 as Fleet,
     /// The version of the last change of a timeline's consumer, if it has had one.
-    consumer_versions: TimelineId => CatalogVersion = 5,
+    consumer_versions: TimelineId => CatalogVersion = 5 as Fleet,
     /// Likewise for a node's state, and the declaration of its disk's loss.
-    node_versions: NodeId => CatalogVersion = 6,
+    node_versions: NodeId => CatalogVersion = 6 as Fleet,
     /// Likewise for a shard's owner.
-    shard_versions: ShardId => CatalogVersion = 7,
-    holds: TimelineId => HoldSet = 8,
+    shard_versions: ShardId => CatalogVersion = 7 as Fleet,
+    holds: TimelineId => HoldSet = 8 as Setting,
     /// The first LSN that has not expired, if any has.
-    archive_starts: TimelineId => Lsn = 9,
-    cluster_policy: () => RetentionPolicy = 10,
-    tenant_policies: TenantId => RetentionPolicy = 11,
-    timeline_policies: TimelineId => RetentionPolicy = 12,
-    databases: TimelineId => DatabaseSpec = 15,
+    archive_starts: TimelineId => Lsn = 9 as Derived,
+    cluster_policy: () => RetentionPolicy = 10 as Setting,
+    tenant_policies: TenantId => RetentionPolicy = 11 as Setting,
+    timeline_policies: TimelineId => RetentionPolicy = 12 as Setting,
+    databases: TimelineId => DatabaseSpec = 15 as Setting,
     /// The index of `databases`.
-    database_names: String => TimelineId = 16,
+    database_names: String => TimelineId = 16 as Setting,
     /// The live branches, and the deleted ones that are in `retained_logs`.
-    branches: TimelineId => Branch = 17,
-    pins: PinKey => Lsn = 18,
-    retained_logs: TimelineId => RetainedLog = 19,
-    default_limit: () => TenantLimit = 20,
-    tenant_limits: TenantId => TenantLimit = 21,
-    unsettled_deletions: TimelineId => UnsettledDeletion = 22,
+    branches: TimelineId => Branch = 17 as Derived,
+    pins: PinKey => Lsn = 18 as Derived,
+    retained_logs: TimelineId => RetainedLog = 19 as Derived,
+    default_limit: () => TenantLimit = 20 as Setting,
+    tenant_limits: TenantId => TenantLimit = 21 as Setting,
+    unsettled_deletions: TimelineId => UnsettledDeletion = 22 as Derived,
     /// The bytes that were appended to a tenant's deleted timelines, once those are settled.
-    deleted_bytes: TenantId => u64 = 23,
+    deleted_bytes: TenantId => u64 = 23 as Derived,
 }
 
 impl Catalog {
@@ -177,28 +221,27 @@ impl Tables {
     }
 }
 
-impl TableChanges {
-    /// Returns whether a plan for the fleet may rest on a changed entry. None rests on a hold, a
-    /// database, a branch or retention.
-    pub(super) fn has_fleet_change(&self) -> bool {
-        Self {
-            holds: Vec::new(),
-            databases: Vec::new(),
-            database_names: Vec::new(),
-            archive_starts: Vec::new(),
-            cluster_policy: Vec::new(),
-            tenant_policies: Vec::new(),
-            timeline_policies: Vec::new(),
-            branches: Vec::new(),
-            pins: Vec::new(),
-            retained_logs: Vec::new(),
-            default_limit: Vec::new(),
-            tenant_limits: Vec::new(),
-            unsettled_deletions: Vec::new(),
-            deleted_bytes: Vec::new(),
-            ..self.clone()
-        } != Self::default()
+fn add_versions<K: Ord + Clone, V>(
+    versions: &mut BTreeMap<K, CatalogVersion>,
+    changes: &MapChanges<K, V>,
+    version: CatalogVersion,
+) {
+    for (key, _) in changes {
+        let last_version = versions.entry(key.clone()).or_default();
+        *last_version = version.max(*last_version);
     }
+}
+
+fn list_map_entries<K: Ord + Clone, V: Clone>(
+    map: &OrdMap<K, V>,
+    versions: &BTreeMap<K, CatalogVersion>,
+    base_version: CatalogVersion,
+    changes: &mut MapChanges<K, V>,
+) {
+    let entries = (versions.iter()).filter(|&(_, &version)| version > base_version);
+    changes.extend(entries.map(|(key, _)| (key.clone(), map.get(key).cloned())));
+    changes.sort_by(|first, second| first.0.cmp(&second.0));
+    changes.dedup_by(|first, second| first.0 == second.0);
 }
 
 fn select_tenant<V: Clone>(

@@ -1,7 +1,7 @@
 //! Creates, advances and releases holds, with a certificate that may change the catalog.
 
 use walbroker_catalog::{Change, Hold, HoldChange};
-use walbroker_core::{Lsn, TimelineId};
+use walbroker_core::{CatalogVersion, Lsn, TimelineId};
 
 use crate::{Client, ClientError};
 
@@ -14,11 +14,24 @@ impl Client {
         name: &str,
         lsn: Lsn,
     ) -> Result<Hold, ClientError> {
+        self.create_hold_from_version(timeline, name, lsn, None)
+            .await
+    }
+
+    /// Like [`Self::create_hold`]. It fails if the holds of `timeline` have changed after `base_version`.
+    pub async fn create_hold_from_version(
+        &self,
+        timeline: TimelineId,
+        name: &str,
+        lsn: Lsn,
+        base_version: Option<CatalogVersion>,
+    ) -> Result<Hold, ClientError> {
         let change = HoldChange::Create {
             name: name.to_owned(),
             lsn,
         };
-        self.commit_hold_change(timeline, change).await?;
+        self.commit_hold_change(timeline, change, base_version)
+            .await?;
         self.get_hold(timeline, name)
     }
 
@@ -34,7 +47,7 @@ impl Client {
         let change = HoldChange::Advance { name, id, lsn };
         change.check_name()?;
         self.require_committed(timeline, lsn).await?;
-        self.commit_hold_change(timeline, change).await?;
+        self.commit_hold_change(timeline, change, None).await?;
         self.get_hold(timeline, &hold.name)
     }
 
@@ -42,7 +55,7 @@ impl Client {
     pub async fn release_hold(&self, timeline: TimelineId, hold: &Hold) -> Result<(), ClientError> {
         let (name, id) = (hold.name.clone(), hold.id);
         let change = HoldChange::Release { name, id };
-        self.commit_hold_change(timeline, change).await
+        self.commit_hold_change(timeline, change, None).await
     }
 
     fn get_hold(&self, timeline: TimelineId, name: &str) -> Result<Hold, ClientError> {
@@ -54,12 +67,12 @@ impl Client {
         &self,
         timeline: TimelineId,
         change: HoldChange,
+        base_version: Option<CatalogVersion>,
     ) -> Result<(), ClientError> {
         change.check_name()?;
         self.find_timeline(timeline).await?;
         let changes = vec![Change::ChangeHold { timeline, change }];
         let catalog = self.get_catalog_client();
-        catalog.commit_unconditionally(changes).await?;
-        Ok(())
+        Ok(catalog.commit_from_version(changes, base_version).await?)
     }
 }

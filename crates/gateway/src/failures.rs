@@ -1,7 +1,7 @@
 //! Translates the client library's errors for the gateway's callers.
 
 use walbroker_catalog::CatalogError;
-use walbroker_client::{ClientError, Refusal};
+use walbroker_client::{ClientError, Refusal, StoreError};
 use walbroker_core::TimelineId;
 use walbroker_proto::format_error_chain;
 use walbroker_proto::gateway::{Failure, Reason};
@@ -21,6 +21,9 @@ pub(crate) fn convert_error(error: ClientError) -> Failure {
             CatalogError::UnknownTimeline(timeline) | CatalogError::DeletedTimeline(timeline),
         ) => build_unknown_timeline(*timeline),
         ClientError::Fenced { term, .. } => build_failure(Reason::Fenced).with_term(*term),
+        ClientError::Store(cause) if let StoreError::EntryChanged(version) = **cause => {
+            build_failure(Reason::Conflict).with_version(version)
+        }
         ClientError::FutureTime | ClientError::Catalog(CatalogError::ZeroMaxAge) => {
             build_failure(Reason::InvalidArgument)
         }

@@ -2,7 +2,7 @@
 
 use walbroker_catalog::{CatalogError, Hold, TimelineSpec};
 use walbroker_client::ClientError;
-use walbroker_core::Lsn;
+use walbroker_core::{CatalogVersion, Lsn};
 use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::v1::{self, HoldRequest};
 
@@ -17,13 +17,17 @@ impl Service {
         caller: &Caller,
         request: HoldRequest,
     ) -> Result<v1::Hold, Failure> {
+        let base_version = request.base_version.map(CatalogVersion);
         let (spec, hold) = self.admit_hold_change(caller, request).await?;
         let check_unexpired = || {
             let first_lsn = self.get_archive_start_lsn(&spec);
             check_lsn("hold.lsn", hold.lsn, first_lsn, Lsn(u64::MAX))
         };
         check_unexpired()?;
-        let result = self.client.create_hold(spec.id, &hold.name, hold.lsn).await;
+        let result = self
+            .client
+            .create_hold_from_version(spec.id, &hold.name, hold.lsn, base_version)
+            .await;
         // The committer's refusal is only text.
         if result.is_err() {
             _ = self.client.get_catalog_client().refresh_catalog().await;
@@ -62,6 +66,11 @@ impl Service {
         request: HoldRequest,
     ) -> Result<(TimelineSpec, Hold), Failure> {
         let spec = self.find_timeline(caller, &request.timeline).await?;
+        // A call that only learns the version commits nothing, so it does not count.
+        if let Some(version) = request.base_version.map(CatalogVersion) {
+            let check = self.client.get_catalog_client().check_base_version(version);
+            check.await.map_err(|error| convert_error(error.into()))?;
+        }
         self.hold_rates.admit_call(caller)?;
         Ok((spec, request.hold.unwrap_or_default().into()))
     }

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use walbroker_catalog::{RetentionScope, TimelineSpec};
-use walbroker_core::Lsn;
+use walbroker_core::{CatalogVersion, Lsn};
 use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::retention::parse_scope;
 use walbroker_proto::v1::{
@@ -49,7 +49,10 @@ impl Service {
         let scope = self.find_scope(caller, request.scope).await?;
         let policy = request.policy.map(Into::into);
         if !request.is_dry_run {
-            let change = self.client.set_retention_policy(scope, policy);
+            let base_version = request.base_version.map(CatalogVersion);
+            let change = self
+                .client
+                .set_policy_from_version(scope, policy, base_version);
             return change
                 .await
                 .map(|()| Default::default())

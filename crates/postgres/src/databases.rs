@@ -7,7 +7,7 @@ use walbroker_catalog::{
     Catalog, CatalogError, Change, DatabaseServer, DatabaseSpec, TimelineSpec, check_database_name,
 };
 use walbroker_client::{Client, ClientError};
-use walbroker_core::TimelineId;
+use walbroker_core::{CatalogVersion, TimelineId};
 
 use crate::lineage::Lineage;
 use crate::{PostgresError, PrimarySettings};
@@ -85,26 +85,27 @@ pub(crate) async fn require_database(
 pub(crate) async fn put_database(
     client: &Client,
     database: DatabaseSpec,
+    base_version: Option<CatalogVersion>,
 ) -> Result<(), PostgresError> {
     let changes = vec![Change::PutDatabase(database)];
-    let commit = client.get_catalog_client().commit_unconditionally(changes);
-    commit
-        .await
-        .map(drop)
-        .map_err(|error| ClientError::from(error).into())
+    let commit = (client.get_catalog_client()).commit_from_version(changes, base_version);
+    Ok(commit.await.map_err(ClientError::from)?)
 }
 
-/// Makes the gateways stop ingesting the database `name`, which keeps its name and its WAL.
-pub async fn detach_database(client: &Client, name: &str) -> Result<(), PostgresError> {
-    let database = require_database(client, name).await?;
-    put_database(
-        client,
-        DatabaseSpec {
-            server: None,
-            ..database
-        },
-    )
-    .await
+/// Makes the gateways stop ingesting the database `name`, which keeps its name and its WAL. It fails
+/// if the entry was set after `base_version`, by default the latest.
+pub async fn detach_database(
+    client: &Client,
+    name: &str,
+    base_version: Option<CatalogVersion>,
+) -> Result<(), PostgresError> {
+    let catalog = client.get_catalog_client().refresh_catalog().await;
+    let version = catalog.map_err(ClientError::from)?.get_version();
+    let database = DatabaseSpec {
+        server: None,
+        ..require_database(client, name).await?
+    };
+    put_database(client, database, base_version.or(Some(version))).await
 }
 
 /// Returns the change that moves the name of a lineage, if it has one, to the promoted `server`.

@@ -2,7 +2,7 @@
 
 use walbroker_catalog::{CatalogError, DatabaseSpec, TimelineSpec, check_database_name};
 use walbroker_client::{Client, ClientError};
-use walbroker_core::FormatLevel;
+use walbroker_core::{CatalogVersion, FormatLevel};
 
 use crate::databases::put_database;
 use crate::lineage::Lineage;
@@ -15,13 +15,14 @@ use crate::slots::SlotManager;
 use crate::{DatabaseReference, PostgresError, PrimarySettings, TimelineSettings};
 
 /// Creates the database `name`, links its promoted server, or verifies that `primary` continues its
-/// WAL. The gateways of `pool` then ingest from that server.
+/// WAL. The gateways of `pool` then ingest from that server. It fails if the entry was set after `base_version`.
 pub async fn initialize_database(
     client: &Client,
     primary: &PrimarySettings,
     settings: &TimelineSettings,
     name: &str,
     pool: Option<&str>,
+    mut base_version: Option<CatalogVersion>,
 ) -> Result<TimelineSpec, PostgresError> {
     check_database_name("database", name).map_err(ClientError::from)?;
     pool.map_or(Ok(()), |pool| check_database_name("pool", pool))
@@ -33,10 +34,16 @@ pub async fn initialize_database(
     if actual < required {
         return Err(ClientError::from(CatalogError::FormatLevelTooLow { required, actual }).into());
     }
+    if let Some(version) = base_version {
+        let check = client.get_catalog_client().check_base_version(version);
+        check.await.map_err(ClientError::from)?;
+    }
     let reference = DatabaseReference::Name(name.to_owned());
     let spec = match reference.find_current_timeline(client).await {
         Ok(spec) => continue_lineage(client, primary, settings, name, spec).await?,
         Err(ClientError::Catalog(CatalogError::UnknownDatabase(_))) => {
+            // The entry that this call creates must not conflict with its own server.
+            base_version = None;
             match prepare_timeline(client, primary, settings, Some(name)).await {
                 // The server has a timeline without a name, or an overlapping command has created one.
                 Err(PostgresError::AlreadyInitialized(timeline)) => {
@@ -53,9 +60,10 @@ pub async fn initialize_database(
         timeline: spec.id,
         server: pool.map(|pool| primary.to_database_server(pool.to_owned())),
     };
-    // An unchanged entry needs no commit, so waking a database needs no store.
-    if client.get_catalog_client().get_catalog().get_database(name) != Some(&database) {
-        put_database(client, database).await?;
+    // Only a commit stops a delayed removal. Without one, waking a database needs no store.
+    let catalog = client.get_catalog_client().get_catalog();
+    if base_version.is_some() || catalog.get_database(name) != Some(&database) {
+        put_database(client, database, base_version).await?;
     }
     Ok(spec)
 }

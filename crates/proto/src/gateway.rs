@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tonic::{Code, Status};
 use walbroker_catalog::Hold;
-use walbroker_core::{Lsn, Term};
+use walbroker_core::{CatalogVersion, Lsn, Term};
 
 use crate::v1::AppendFailure;
 
@@ -21,6 +21,7 @@ const MAX_FAILURE_MESSAGE_BYTES: usize = 1024;
 const REASON_KEY: &str = "walbroker-reason";
 const TERM_KEY: &str = "walbroker-term";
 const LSN_KEY: &str = "walbroker-lsn";
+const VERSION_KEY: &str = "walbroker-version";
 
 macro_rules! define_reasons {
     ($($variant:ident = $name:literal, $code:ident;)*) => {
@@ -55,6 +56,7 @@ define_reasons! {
     Unavailable = "unavailable", Unavailable;
     Overloaded = "overloaded", ResourceExhausted;
     Fenced = "fenced", Aborted;
+    Conflict = "conflict", Aborted;
     Refused = "refused", FailedPrecondition;
     Sealed = "sealed", FailedPrecondition;
     PostgresTimeline = "postgres_timeline", FailedPrecondition;
@@ -116,6 +118,8 @@ pub struct Failure {
     pub term: Option<Term>,
     /// With [`Reason::ContentMismatch`], [`Reason::AfterEnd`] and [`Reason::BeforeStart`].
     pub lsn: Option<Lsn>,
+    /// With [`Reason::Conflict`].
+    pub version: Option<CatalogVersion>,
 }
 
 impl Failure {
@@ -131,6 +135,7 @@ impl Failure {
             message,
             term: None,
             lsn: None,
+            version: None,
         }
     }
 
@@ -145,6 +150,13 @@ impl Failure {
     #[must_use]
     pub fn with_lsn(mut self, lsn: Lsn) -> Self {
         self.lsn = Some(lsn);
+        self
+    }
+
+    /// Sets `version`.
+    #[must_use]
+    pub fn with_version(mut self, version: CatalogVersion) -> Self {
+        self.version = Some(version);
         self
     }
 
@@ -168,6 +180,7 @@ impl From<AppendFailure> for Failure {
             message: failure.message,
             term: failure.term.map(Term),
             lsn: failure.lsn.map(Lsn),
+            version: None,
         }
     }
 }
@@ -184,6 +197,9 @@ impl From<Failure> for Status {
         if let Some(lsn) = failure.lsn {
             metadata.insert(LSN_KEY, lsn.0.into());
         }
+        if let Some(version) = failure.version {
+            metadata.insert(VERSION_KEY, version.0.into());
+        }
         status
     }
 }
@@ -199,6 +215,7 @@ impl From<Status> for Failure {
             message: status.message().to_owned(),
             term: find_value(TERM_KEY).and_then(|text| text.parse().ok()),
             lsn: find_value(LSN_KEY).and_then(|text| text.parse().ok()),
+            version: find_value(VERSION_KEY).and_then(|text| text.parse().ok()),
         }
     }
 }

@@ -124,6 +124,11 @@ pub enum StoreError {
     WritesSuspended(String),
     #[error("other processes committed to the catalog first in each of {attempt_count} attempts")]
     Contention { attempt_count: u32 },
+    /// Has a version that includes the other change.
+    #[error(
+        "nothing was changed, because the entry may have changed since the version that this request has read. Check it at catalog version {0}, and repeat the request"
+    )]
+    EntryChanged(CatalogVersion),
     /// A change may or may not be applied.
     #[error("the catalog is unavailable: {0}")]
     CatalogUnavailable(String),

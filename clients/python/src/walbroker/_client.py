@@ -8,7 +8,7 @@ from os import PathLike
 from pathlib import Path
 from typing import NamedTuple, Self
 
-from walbroker._errors import FencedError
+from walbroker._errors import ConflictError, FencedError
 from walbroker._gateways import Gateways
 from walbroker.v1 import gateway_pb2 as messages
 
@@ -181,8 +181,16 @@ class Client:
 
     def create_hold(self, timeline: str, name: str, lsn: int) -> messages.Hold:
         """Keeps the log from `lsn` on. Returns the hold `name` if that exists at or below `lsn`."""
-        request = messages.HoldRequest(timeline=timeline, hold=messages.Hold(name=name, lsn=lsn))
-        return self._gateways.call_unary("CreateHold", request, messages.Hold)
+        # Each attempt names a version, so a delayed one cannot revive the hold after its release.
+        hold = messages.Hold(name=name, lsn=lsn)
+        request = messages.HoldRequest(timeline=timeline, hold=hold, base_version=0)
+        while True:
+            try:
+                return self._gateways.call_unary("CreateHold", request, messages.Hold)
+            except ConflictError as error:
+                if error.version == request.base_version:
+                    raise
+                request.base_version = error.version
 
     def advance_hold(self, timeline: str, hold: messages.Hold, lsn: int) -> messages.Hold:
         """Gives up the log below `lsn`, which must be committed. A hold never moves back."""

@@ -36,14 +36,25 @@ class FencedError(GatewayError):
     """Another writer has opened the timeline, at `term`."""
 
 
+class ConflictError(GatewayError):
+    """The request's `base_version` is outdated. The catalog has `version`."""
+
+    def __init__(self, message: str, version: int) -> None:
+        super().__init__("conflict", message)
+        self.version = version
+
+
 def convert_error(error: grpc.RpcError, address: str) -> GatewayError:
     metadata = {entry.key: str(entry.value) for entry in error.trailing_metadata() or ()}
     reason = metadata.get("walbroker-reason") or _REASONS.get(error.code(), "refused")
+    message = f"{error.details()} (gateway {address})"
+    if reason == "conflict":
+        return ConflictError(message, int(metadata["walbroker-version"]))
     term, lsn = (metadata.get(key) for key in ("walbroker-term", "walbroker-lsn"))
     error_type = FencedError if reason == "fenced" else GatewayError
     return error_type(
         reason,
-        f"{error.details()} (gateway {address})",
+        message,
         None if term is None else int(term),
         None if lsn is None else int(lsn),
     )

@@ -12,10 +12,8 @@ use super::log::ChainLog;
 use super::{
     ChainAction, ChainError, CommitInputs, RequestNumber, StoredBatch, VERIFICATION_TIMEOUT,
 };
-use crate::{Archival, Batch, Catalog, Change, Decision, Proposal};
+use crate::{Archival, Batch, Catalog, Change, Decision, MAX_PROPOSAL_AGE, Proposal};
 
-/// Bounds the batches that are searched for an earlier attempt of a proposal.
-const MAX_PROPOSAL_AGE: u64 = 4096;
 /// A commit of this size takes under a second, after which callers would turn to another committer.
 const TARGET_CHANGE_COUNT: usize = 200_000;
 const MAX_SMALL_CHANGE_COUNT: usize = 1024;

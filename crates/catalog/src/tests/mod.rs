@@ -1,5 +1,6 @@
 mod changes;
 mod confirmations;
+mod late_changes;
 mod placement;
 mod scopes;
 mod sharing;

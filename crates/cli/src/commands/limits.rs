@@ -90,10 +90,10 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Clear(target) => (target, None),
         Command::List(arguments) => return list_limits(arguments).await,
     };
-    open_catalog_as_administrator(&common.client)
-        .await?
-        .commit_unconditionally(vec![Change::SetTenantLimit { scope, limit }])
-        .await?;
+    let catalog = open_catalog_as_administrator(&common.client).await?;
+    let base_version = catalog.refresh_catalog().await?.get_version();
+    let changes = vec![Change::SetTenantLimit { scope, limit }];
+    (catalog.commit_from_version(changes, Some(base_version))).await?;
     common
         .output
         .print_value(&LimitEntry { scope, limit }, |entry| {

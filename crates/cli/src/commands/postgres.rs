@@ -211,7 +211,7 @@ async fn create_timeline(arguments: InitArguments) -> anyhow::Result<()> {
     let spec = match &name {
         Some(name) => {
             let pool = (!no_gateway).then_some(&*pool);
-            walbroker_postgres::initialize_database(&client, &primary, &timeline, name, pool)
+            walbroker_postgres::initialize_database(&client, &primary, &timeline, name, pool, None)
                 .await?
         }
         None => walbroker_postgres::create_timeline(&client, &primary, &timeline).await?,

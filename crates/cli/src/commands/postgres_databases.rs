@@ -60,7 +60,7 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
         }
         Command::Remove { name, client } => {
             let client = Client::connect_without_listing(&client).await?;
-            walbroker_postgres::detach_database(&client, &name).await?;
+            walbroker_postgres::detach_database(&client, &name, None).await?;
         }
         Command::RecordBackup { backup, directory } => {
             let client = Client::connect_without_listing(&backup.client).await?;

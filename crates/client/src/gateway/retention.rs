@@ -3,7 +3,8 @@
 use std::time::SystemTime;
 
 use walbroker_catalog::{RetentionPolicy, RetentionScope};
-use walbroker_core::{Lsn, TimelineId};
+use walbroker_core::{CatalogVersion, Lsn, TimelineId};
+use walbroker_proto::gateway::Failure;
 use walbroker_proto::retention::parse_scope;
 use walbroker_proto::v1::{self, ExpireLogRequest, FindLsnRequest, SetRetentionPolicyRequest};
 
@@ -53,7 +54,18 @@ impl GatewayClient {
         scope: RetentionScope,
         policy: Option<RetentionPolicy>,
     ) -> Result<(), ClientError> {
-        self.send_policy(scope, policy, false).await.map(drop)
+        // The first call changes nothing, and learns the version that all later copies name.
+        let result = match self
+            .send_policy(scope, policy, Some(CatalogVersion(0)))
+            .await
+        {
+            Err(ClientError::Gateway(Failure {
+                version: version @ Some(_),
+                ..
+            })) => self.send_policy(scope, policy, version).await,
+            result => result,
+        };
+        result.map(drop)
     }
 
     /// See [`crate::Client::preview_retention_policy`]. It needs an administrator.
@@ -62,7 +74,7 @@ impl GatewayClient {
         scope: RetentionScope,
         policy: Option<RetentionPolicy>,
     ) -> Result<PolicyPreview, ClientError> {
-        self.send_policy(scope, policy, true).await
+        self.send_policy(scope, policy, None).await
     }
 
     /// See [`crate::Client::find_lsn`].
@@ -87,17 +99,19 @@ impl GatewayClient {
         })
     }
 
+    /// Without `base_version`, it is a dry run.
     async fn send_policy(
         &self,
         scope: RetentionScope,
         policy: Option<RetentionPolicy>,
-        is_dry_run: bool,
+        base_version: Option<CatalogVersion>,
     ) -> Result<PolicyPreview, ClientError> {
         let call = self.connections.repeat_call(self.timeout, |mut stub| {
             let request = SetRetentionPolicyRequest {
                 scope: Some(scope.into()),
                 policy: policy.map(Into::into),
-                is_dry_run,
+                is_dry_run: base_version.is_none(),
+                base_version: base_version.map(|version| version.0),
             };
             async move { stub.set_retention_policy(request).await }
         });

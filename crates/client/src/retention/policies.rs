@@ -8,8 +8,8 @@ use serde::Serialize;
 use tokio::time::timeout;
 use tonic::Status;
 use walbroker_catalog::{Catalog, Change, NodeState, RetentionPolicy, RetentionScope};
-use walbroker_core::NodeId;
 use walbroker_core::progress::NodeRole;
+use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_proto::v1::{PreviewPolicyRequest, SetRetentionPolicyResponse};
 
 use super::describe_failure;
@@ -50,18 +50,27 @@ impl Client {
             .find_effective_policy(scope))
     }
 
-    /// Sets the policy of `scope`, or removes it. What it expires cannot be restored.
+    /// Sets the policy of `scope`, or removes it. What it expires cannot be restored. It fails if
+    /// another request sets a different policy for `scope` during the call.
     pub async fn set_retention_policy(
         &self,
         scope: RetentionScope,
         policy: Option<RetentionPolicy>,
     ) -> Result<(), ClientError> {
-        self.check_policy(scope, policy).await?;
+        self.set_policy_from_version(scope, policy, None).await
+    }
+
+    /// Like [`Self::set_retention_policy`], for an author that has read `base_version` before the call.
+    pub async fn set_policy_from_version(
+        &self,
+        scope: RetentionScope,
+        policy: Option<RetentionPolicy>,
+        base_version: Option<CatalogVersion>,
+    ) -> Result<(), ClientError> {
+        let version = self.check_policy(scope, policy).await?.get_version();
         let changes = vec![Change::SetRetentionPolicy { scope, policy }];
-        self.get_catalog_client()
-            .commit_unconditionally(changes)
-            .await?;
-        Ok(())
+        let catalog = self.get_catalog_client();
+        Ok((catalog.commit_from_version(changes, base_version.or(Some(version)))).await?)
     }
 
     /// Returns what would expire in `scope` at once after [`Self::set_retention_policy`], and changes

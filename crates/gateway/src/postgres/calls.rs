@@ -4,8 +4,8 @@ use futures::{StreamExt, stream};
 use tonic::{Request, Response, Status};
 use walbroker_catalog::{CatalogError, DatabaseServer};
 use walbroker_client::internal::connect_with_pins;
-use walbroker_client::{Client, ClientError};
-use walbroker_core::TenantId;
+use walbroker_client::{Client, ClientError, StoreError};
+use walbroker_core::{CatalogVersion, TenantId};
 use walbroker_postgres::{
     APPLICATION_NAME, DatabaseStatus, PostgresError, TimelineSettings, detach_database,
     initialize_database, list_databases,
@@ -108,6 +108,7 @@ impl Databases for DatabaseService {
             &settings,
             &request.name,
             Some(&postgres.pg_pool),
+            request.base_version.map(CatalogVersion),
         );
         let timeline = spec.await.map_err(convert_error)?.id.to_string();
         Ok(Response::new(AddDatabaseResponse { timeline }))
@@ -118,9 +119,13 @@ impl Databases for DatabaseService {
         request: Request<RemoveDatabaseRequest>,
     ) -> Result<Response<RemoveDatabaseResponse>, Status> {
         let (client, request) = self.admit_call(request).await?;
-        detach_database(&client, &request.name)
-            .await
-            .map_err(convert_error)?;
+        detach_database(
+            &client,
+            &request.name,
+            request.base_version.map(CatalogVersion),
+        )
+        .await
+        .map_err(convert_error)?;
         Ok(Response::new(RemoveDatabaseResponse {}))
     }
 
@@ -160,6 +165,11 @@ fn convert_error(error: impl Into<PostgresError>) -> Status {
     let error = error.into();
     let message = format_error_chain(&error);
     match error {
+        PostgresError::Client(ClientError::Store(cause))
+            if matches!(*cause, StoreError::EntryChanged(_)) =>
+        {
+            crate::failures::convert_error(ClientError::Store(cause)).into()
+        }
         PostgresError::Client(ClientError::Catalog(CatalogError::UnknownDatabase(_))) => {
             Status::not_found(message)
         }

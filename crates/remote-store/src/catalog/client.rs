@@ -7,7 +7,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use walbroker_catalog::chain::CommitOutcome;
 use walbroker_catalog::{
-    Batch, Catalog, CatalogError, Change, Listing, Proposal, TimelinePage, TimelineSpec,
+    Batch, Catalog, CatalogError, Change, Listing, MAX_PROPOSAL_AGE, Proposal, TimelinePage,
+    TimelineSpec,
 };
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
@@ -310,6 +311,43 @@ impl CatalogClient {
             ..Proposal::default()
         })
         .await
+    }
+
+    /// Atomically commits `changes` for an author that has read `base_version`. It fails with
+    /// [`StoreError::EntryChanged`] if an entry that they change was set after that version. Only the
+    /// author may then choose a later one. `None` is [`Self::commit_unconditionally`].
+    pub async fn commit_from_version(
+        &self,
+        changes: Vec<Change>,
+        base_version: Option<CatalogVersion>,
+    ) -> Result<(), StoreError> {
+        let Some(base_version) = base_version else {
+            return self.commit_unconditionally(changes).await.map(drop);
+        };
+        self.check_base_version(base_version).await?;
+        let proposal = Proposal {
+            id: rand::random(),
+            base_version,
+            changes,
+            ..Proposal::default()
+        };
+        match self.submit_proposal(proposal).await? {
+            CommitOutcome::Conflict(version) => Err(StoreError::EntryChanged(version)),
+            CommitOutcome::Applied(_) | CommitOutcome::Unchanged(_) => Ok(()),
+        }
+    }
+
+    /// Fails with [`StoreError::EntryChanged`] and the latest version if `base_version` is 0, does not
+    /// exist, or is too old for a commit to find the changes after it.
+    pub async fn check_base_version(&self, base_version: CatalogVersion) -> Result<(), StoreError> {
+        let is_valid = |CatalogVersion(version)| {
+            (version.saturating_sub(MAX_PROPOSAL_AGE).max(1)..=version).contains(&base_version.0)
+        };
+        if is_valid(self.get_catalog().get_version()) {
+            return Ok(());
+        }
+        let version = self.refresh_catalog().await?.get_version();
+        (is_valid(version).then_some(())).ok_or(StoreError::EntryChanged(version))
     }
 
     /// Submits `template` with a new id and the current version, until it has no conflict.

@@ -21,6 +21,7 @@ fn build_request(timeline: &str, name: &str, id: u64, lsn: u64) -> HoldRequest {
     HoldRequest {
         timeline: timeline.to_owned(),
         hold: Some(Hold { name, id, lsn }),
+        base_version: None,
     }
 }
 

@@ -7,6 +7,7 @@ mod faults;
 mod faulty_tenant;
 mod holds;
 mod language_clients;
+mod late_changes;
 mod limits;
 mod retention;
 mod revocation;

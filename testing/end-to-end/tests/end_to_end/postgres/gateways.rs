@@ -9,6 +9,7 @@ use walbroker_core::{NodeId, TenantId};
 use walbroker_harness::postgres::{PASSWORD, read_output};
 use walbroker_local_cluster::{NodeName, Signal};
 use walbroker_proto::Identity;
+use walbroker_proto::gateway::Failure;
 use walbroker_proto::v1::databases_client::DatabasesClient;
 use walbroker_proto::v1::{AddDatabaseRequest, ListDatabasesRequest, RemoveDatabaseRequest};
 
@@ -234,7 +235,7 @@ async fn administrator_adds_lists_and_removes_a_database_with_grpc() {
         (
             AddDatabaseRequest {
                 port: host.template.port.into(),
-                ..request
+                ..request.clone()
             },
             Code::Unavailable,
         ),
@@ -263,7 +264,26 @@ async fn administrator_adds_lists_and_removes_a_database_with_grpc() {
         ("shop", 7, &timeline, "streaming")
     );
 
-    let build_removal = |name: &str| RemoveDatabaseRequest { name: name.into() };
+    let build_removal = |name: &str| RemoveDatabaseRequest {
+        name: name.into(),
+        base_version: None,
+    };
+    let get_conflict_version = |status| Failure::from(status).version.unwrap().0;
+    let mut late_removal = RemoveDatabaseRequest {
+        base_version: Some(0),
+        ..build_removal("shop")
+    };
+    let result = client.remove_database(late_removal.clone()).await;
+    let base_version = Some(get_conflict_version(result.unwrap_err()));
+    let addition = AddDatabaseRequest {
+        base_version,
+        ..request
+    };
+    client.add_database(addition.clone()).await.unwrap();
+    late_removal.base_version = base_version;
+    let result = client.remove_database(late_removal).await;
+    assert!(Some(get_conflict_version(result.unwrap_err())) > base_version);
+
     assert_eq!(
         client
             .remove_database(build_removal("blog"))
@@ -273,6 +293,8 @@ async fn administrator_adds_lists_and_removes_a_database_with_grpc() {
         Code::NotFound
     );
     client.remove_database(build_removal("shop")).await.unwrap();
+    let result = client.add_database(addition).await;
+    assert_eq!(result.unwrap_err().code(), Code::Aborted);
     primary
         .wait_for_condition("count(*) = 0 FROM pg_stat_replication")
         .await
