@@ -177,7 +177,7 @@ export class Client {
       this.#index = (index + 1) % this.#channels.length;
     }
     const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** attempts.failureCount++, MAX_RETRY_DELAY_MS);
-    if (!(isUnavailable || code === grpc.status.RESOURCE_EXHAUSTED) || Date.now() + delayMs >= attempts.deadline) {
+    if (!isTransient(error) || Date.now() + delayMs >= attempts.deadline) {
       throw error;
     }
     await setTimeout(delayMs * (0.5 + Math.random() / 2));
@@ -188,6 +188,11 @@ class Writer {
   #client;
   /** Equal records at one LSN would count as repetitions of one append, so appends take turns. */
   #lastAppend = Promise.resolve();
+  /**
+   * The log may have `data` at `endLsn`, or may still receive it.
+   * @type {{ data: Buffer, error: unknown } | undefined}
+   */
+  #failure;
 
   /**
    * @param {Client} client
@@ -203,11 +208,29 @@ class Writer {
   }
 
   /**
-   * Commits `data` after the earlier appends. After a timeout, repeating it duplicates nothing.
+   * Commits `data` after the earlier appends. A failure also rejects the appends that are queued behind it.
+   * After a timeout, repeat them all in their order, which duplicates nothing. Other bytes fail until then.
    * @param {Uint8Array} data
    */
   append(data) {
-    const append = this.#lastAppend.then(() => this.#appendAtEnd(data));
+    const [copy, knownFailure] = [Buffer.from(data), this.#failure];
+    const append = this.#lastAppend.then(async () => {
+      const failure = this.#failure;
+      if (failure && failure !== knownFailure) {
+        throw failure.error;
+      }
+      if (failure && !copy.equals(failure.data)) {
+        const message = `the append of ${failure.data.length} bytes at LSN ${this.endLsn} must be repeated first`;
+        throw isTransient(failure.error) ? new Error(message, { cause: failure.error }) : failure.error;
+      }
+      try {
+        await this.#appendAtEnd(copy);
+        this.#failure = undefined;
+      } catch (error) {
+        this.#failure = { data: copy, error };
+        throw error;
+      }
+    });
     this.#lastAppend = append.catch(() => {});
     return append;
   }
@@ -221,6 +244,12 @@ class Writer {
     }
     this.endLsn = endLsn + BigInt(data.length);
   }
+}
+
+/** @param {unknown} error */
+function isTransient(error) {
+  const { code } = /** @type {grpc.ServiceError} */ (error);
+  return CONNECTION_CODES.includes(code) || code === grpc.status.RESOURCE_EXHAUSTED;
 }
 
 /** @param {string} directory */

@@ -1,9 +1,11 @@
 """Runs against the cluster of `language_clients::python_package_passes_its_tests`."""
 
+import multiprocessing
 import os
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -140,3 +142,60 @@ def test_calls_fail_after_the_timeout_without_a_gateway(timeline, refusing_addre
 def test_gateways_must_be_a_list(gateways):
     with pytest.raises(ValueError, match="gateways"):
         Client(gateways)
+
+
+def test_forked_process_cannot_use_the_writer(client, timeline):
+    writer = client.open_writer(timeline)
+    # Another thread's append can hold the lock at the fork.
+    for lock in (nullcontext(), writer._lock):
+        with lock:
+            worker = multiprocessing.get_context("fork").Process(
+                target=expect_refusals, args=(client, writer), daemon=True
+            )
+            worker.start()
+        worker.join(60)
+        assert worker.exitcode == 0
+    writer.append(b"parent")
+    assert read_bytes(client, timeline) == b"parent"
+
+
+def expect_refusals(client, writer):
+    for call in (
+        lambda: writer.append(b"child"),
+        lambda: client.describe_timeline(writer.timeline),
+        lambda: next(client.subscribe(writer.timeline)),
+    ):
+        with pytest.raises(RuntimeError, match="its own Client"):
+            call()
+    client.close()
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_failed_append_precedes_every_other(client, timeline, monkeypatch, is_committed):
+    writer = client.open_writer(timeline)
+    call_unary = client._gateways.call_unary
+
+    def time_out(*arguments):
+        if is_committed:
+            call_unary(*arguments)
+        raise GatewayError("unavailable", "timeout")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client._gateways, "call_unary", time_out)
+        with pytest.raises(GatewayError, match="timeout"):
+            writer.append(b"first;")
+    for data in (b"second;", b"first"):
+        with pytest.raises(GatewayError, match="repeated first") as error:
+            writer.append(data)
+        assert error.value.is_transient
+    writer.append(b"first;")
+    writer.append(b"second;")
+    assert read_bytes(client, timeline) == b"first;second;"
+
+
+def test_fenced_writer_stays_fenced_for_other_bytes(client, timeline):
+    writer = client.open_writer(timeline)
+    client.open_writer(timeline)
+    for data in (b"first", b"second"):
+        with pytest.raises(FencedError):
+            writer.append(data)

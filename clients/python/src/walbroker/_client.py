@@ -8,7 +8,7 @@ from os import PathLike
 from pathlib import Path
 from typing import NamedTuple, Self
 
-from walbroker._errors import ConflictError, FencedError
+from walbroker._errors import ConflictError, FencedError, GatewayError
 from walbroker._gateways import Gateways
 from walbroker.v1 import gateway_pb2 as messages
 
@@ -42,15 +42,42 @@ class Writer:
         self.end_lsn = end_lsn
         # Equal records at one LSN would count as repetitions of one append.
         self._lock = threading.Lock()
+        # The log may have these bytes at `end_lsn`, or may still receive them.
+        self._failed_append: tuple[bytes, BaseException] | None = None
 
     def append(self, data: bytes) -> int:
         """Commits `data` at `end_lsn`, and returns the new `end_lsn`.
 
         After an error the log may have any prefix of `data`. If the error is transient, call it
-        again with the same `data`, which duplicates nothing.
+        again with the same `data`, which duplicates nothing. Other bytes fail until then.
         """
+        self._gateways.require_same_process()
         with self._lock:
-            return self._append_at_end(data)
+            self._require_repetition(data)
+            try:
+                end_lsn = self._append_at_end(data)
+            except TypeError:
+                # `data` is not bytes, so nothing was sent.
+                raise
+            except BaseException as error:
+                self._failed_append = (data, error)
+                raise
+            self._failed_append = None
+            return end_lsn
+
+    def _require_repetition(self, data: bytes) -> None:
+        if self._failed_append is None:
+            return
+        failed_data, error = self._failed_append
+        if data == failed_data:
+            return
+        if isinstance(error, GatewayError) and not error.is_transient:
+            raise error
+        raise GatewayError(
+            "unavailable",
+            f"the append of {len(failed_data)} bytes at LSN {self.end_lsn} has failed,"
+            " and must be repeated first",
+        ) from error
 
     def _append_at_end(self, data: bytes) -> int:
         for offset in range(0, len(data), _MAX_REQUEST_BYTES):

@@ -1,5 +1,6 @@
 """Repeats calls across several gateways."""
 
+import os
 import random
 import time
 from collections.abc import Iterator, Sequence
@@ -47,15 +48,26 @@ class Gateways:
         self._timeout = timeout
         self._index = 0
         self._is_closed = False
+        self._process_id = os.getpid()
 
     def close(self) -> None:
         self._is_closed = True
-        for channel in self._channels:
-            channel.close()
+        if os.getpid() == self._process_id:
+            for channel in self._channels:
+                channel.close()
+
+    def require_same_process(self) -> None:
+        """A forked process has a copy of each writer's position, and no working channel."""
+        if os.getpid() != self._process_id:
+            raise RuntimeError(
+                f"process {os.getpid()} has inherited this Client from process"
+                f" {self._process_id}: each process needs its own Client"
+            )
 
     def call_unary(self, method: str, request: Message, response_type: type[Response]) -> Response:
         deadline, failure_count = time.monotonic() + self._timeout, 0
         while True:
+            self.require_same_process()
             index = self._index
             call = self._channels[index].unary_unary(
                 f"/walbroker.v1.Gateway/{method}", _encode_request, response_type.FromString
@@ -73,6 +85,7 @@ class Gateways:
         deadline: float | None = None
         failure_count = 0
         while True:
+            self.require_same_process()
             index = self._index
             call = self._channels[index].unary_stream(
                 f"/walbroker.v1.Gateway/{method}", _encode_request, response_type.FromString
@@ -85,6 +98,7 @@ class Gateways:
                     if response_index > 0:
                         failure_count = 0
                     yield response
+                    self.require_same_process()
                 return
             except grpc.RpcError as error:
                 if deadline is None:
@@ -92,7 +106,8 @@ class Gateways:
                 failure_count += 1
                 self._prepare_retry(error, index, failure_count, deadline)
             finally:
-                responses.cancel()
+                if os.getpid() == self._process_id:
+                    responses.cancel()
 
     def _prepare_retry(
         self, cause: grpc.RpcError, index: int, failure_count: int, deadline: float

@@ -100,14 +100,13 @@ async fn node_example_survives_killed_and_frozen_nodes() {
     check_example("node", "examples/node/example.js").await;
 }
 
-#[tokio::test]
-#[ignore = "needs the Python package: see .ci/steps/test_language_clients.sh"]
-async fn python_package_passes_its_tests() {
+/// Runs a client's own tests against a new cluster.
+async fn run_client_tests(interpreter: &str, arguments: &[&str], path: &str) {
     let cluster = start_cluster().await;
-    let mut command = std::process::Command::new("python");
+    let mut command = std::process::Command::new(interpreter);
     command
-        .args(["-B", "-m", "pytest", "-p", "no:cacheprovider"])
-        .arg(get_repository_path("clients/python/tests"))
+        .args(arguments)
+        .arg(get_repository_path(path))
         .env(
             "WALBROKER_TEST_GATEWAYS",
             cluster.get_gateway_addresses().join(","),
@@ -117,4 +116,17 @@ async fn python_package_passes_its_tests() {
             get_tls_directory(&cluster, Identity::Admin),
         );
     expect_success(command, b"").await;
+}
+
+#[tokio::test]
+#[ignore = "needs the Python package: see .ci/steps/test_language_clients.sh"]
+async fn python_package_passes_its_tests() {
+    let arguments = ["-B", "-m", "pytest", "-p", "no:cacheprovider"];
+    run_client_tests("python", &arguments, "clients/python/tests").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node and the example's packages: see .ci/steps/test_language_clients.sh"]
+async fn node_client_passes_its_tests() {
+    run_client_tests("node", &["--test"], "examples/node/client.test.js").await;
 }
