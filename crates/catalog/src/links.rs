@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use walbroker_core::{Lsn, TimelineId};
 
-use super::{Catalog, CatalogError, ConsumerSpec, TimelineSpec};
+use super::{Catalog, CatalogError, ConsumerSpec, RetentionScope, TimelineSpec};
 
 /// The log of a timeline equals that of `predecessor` below `switch_lsn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,7 +58,13 @@ impl Catalog {
             });
         }
         self.tables.links.insert(timeline, link);
-        Ok(())
+        // A database keeps its policy. After a point-in-time recovery, the timeline that had been its
+        // current one is not the predecessor.
+        let earlier_ids = self.iter_lineage(timeline).map(|spec| spec.id);
+        let replaced = earlier_ids.filter(|&id| id < timeline).max();
+        let get_policy = |id| self.get_retention_policy(RetentionScope::Timeline(id));
+        let policy = get_policy(timeline).or(replaced.and_then(get_policy));
+        self.set_retention_policy(RetentionScope::Timeline(timeline), policy)
     }
 
     /// Returns whether `timeline` is deleted from a lineage that has a live timeline. Unlike a
@@ -104,7 +110,33 @@ mod tests {
 
     use super::*;
     use crate::testing::{build_catalog, create_timelines};
-    use crate::{CatalogView, Change, TimelineRequest};
+    use crate::{CatalogView, Change, RetentionPolicy, TimelineRequest};
+
+    #[test]
+    fn successor_inherits_the_policy_of_the_timeline_that_it_replaces() {
+        let ids = [1, 2, 3].map(|number| TimelineId::from(9).with_postgres_timeline(number));
+        let mut catalog = build_catalog(3, 3, 1, 0);
+        for (index, max_age_seconds) in [(0, Some(60)), (1, None), (2, None)] {
+            let timeline = ids[index];
+            create_timelines(&mut catalog, &[TimelineRequest::new(timeline)]).unwrap();
+            if index > 0 {
+                let (predecessor, switch_lsn) = (ids[0], Lsn(1));
+                let link = TimelineLink {
+                    predecessor,
+                    switch_lsn,
+                };
+                (catalog.apply_changes([Change::LinkTimeline { timeline, link }])).unwrap();
+                let [expected, actual] = [ids[index - 1], timeline]
+                    .map(|id| catalog.get_retention_policy(RetentionScope::Timeline(id)));
+                assert_eq!(actual, expected);
+            }
+            let change = Change::SetRetentionPolicy {
+                scope: RetentionScope::Timeline(timeline),
+                policy: Some(RetentionPolicy { max_age_seconds }),
+            };
+            catalog.apply_changes([change]).unwrap();
+        }
+    }
 
     #[test]
     fn predecessor_is_deleted_only_explicitly_or_after_its_successor() {
