@@ -88,9 +88,11 @@ async fn read_stale_listing(
 pub(crate) async fn open_catalog_as_administrator(
     settings: &ClientSettings,
 ) -> anyhow::Result<CatalogClient> {
+    let client = connect_as_administrator(settings).await?;
+    Ok(client.get_catalog_client().clone())
+}
+
+pub(crate) async fn connect_as_administrator(settings: &ClientSettings) -> anyhow::Result<Client> {
     walbroker_proto::Transport::new(&settings.transport)?.require_administrator()?;
-    Ok(Client::connect_without_listing(settings)
-        .await?
-        .get_catalog_client()
-        .clone())
+    Ok(Client::connect_without_listing(settings).await?)
 }

@@ -18,6 +18,7 @@ pub(crate) enum Access {
     Write,
     Create,
     Expire,
+    RecordBackup,
 }
 
 impl Access {
@@ -35,6 +36,7 @@ impl Access {
             (_, Self::Write) => "write",
             (_, Self::Create) => "create",
             (_, Self::Expire) => "manage the retention of",
+            (_, Self::RecordBackup) => "change the recorded backups of",
         };
         Err(Failure::new(
             Reason::PermissionDenied,

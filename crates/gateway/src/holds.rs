@@ -3,10 +3,11 @@
 use walbroker_catalog::{CatalogError, Hold, TimelineSpec};
 use walbroker_client::ClientError;
 use walbroker_core::{CatalogVersion, Lsn};
+use walbroker_postgres::BACKUP_HOLD_PREFIX;
 use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::v1::{self, HoldRequest};
 
-use crate::access::Caller;
+use crate::access::{Access, Caller};
 use crate::failures::convert_error;
 use crate::reads::check_lsn;
 use crate::service::Service;
@@ -66,13 +67,17 @@ impl Service {
         request: HoldRequest,
     ) -> Result<(TimelineSpec, Hold), Failure> {
         let spec = self.find_timeline(caller, &request.timeline).await?;
+        let hold = Hold::from(request.hold.unwrap_or_default());
+        if spec.is_postgres() && hold.name.starts_with(BACKUP_HOLD_PREFIX) {
+            Access::RecordBackup.authorize_identity(caller.identity)?;
+        }
         // A call that only learns the version commits nothing, so it does not count.
         if let Some(version) = request.base_version.map(CatalogVersion) {
             let check = self.client.get_catalog_client().check_base_version(version);
             check.await.map_err(|error| convert_error(error.into()))?;
         }
         self.hold_rates.admit_call(caller)?;
-        Ok((spec, request.hold.unwrap_or_default().into()))
+        Ok((spec, hold))
     }
 }
 

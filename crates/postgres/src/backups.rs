@@ -1,44 +1,207 @@
 //! Records base backups as holds, so that no expiry removes the WAL that they need.
 
 use std::path::Path;
+use std::time::Duration;
 
-use walbroker_catalog::Hold;
+use serde::Deserialize;
+use tokio::time::Instant;
+use walbroker_catalog::{Catalog, Hold, TimelineSpec};
 use walbroker_client::Client;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::PostgresError;
 use crate::lineage::Lineage;
 use crate::names::{parse_lsn, parse_timeline_number};
+use crate::promotion::has_seal_promise;
+use crate::records::find_backup_end;
 use crate::restore::check_data_directory;
 use crate::socket::read_text;
 
 /// Precedes a backup's label in the name of its hold.
-pub(crate) const BACKUP_HOLD_PREFIX: &str = "backup-";
+pub const BACKUP_HOLD_PREFIX: &str = "backup-";
+
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The end of the WAL without which a backup is inconsistent.
+#[derive(Clone, Copy)]
+enum BackupEnd {
+    Lsn(Lsn),
+    /// The record that ends the backup which has started at this LSN.
+    Record(Lsn),
+}
+
+#[derive(Deserialize)]
+struct BackupManifest {
+    #[serde(rename = "WAL-Ranges")]
+    wal_ranges: Vec<WalRange>,
+}
+
+#[derive(Deserialize)]
+struct WalRange {
+    #[serde(rename = "Timeline")]
+    number: u32,
+    #[serde(rename = "End-LSN")]
+    end_lsn: String,
+}
+
+/// Returns the recorded backups that start on `timeline`, each named by its label.
+pub(crate) fn list_backups(catalog: &Catalog, timeline: TimelineId) -> Vec<Hold> {
+    let remove_prefix = |hold: Hold| {
+        let name = hold.name.strip_prefix(BACKUP_HOLD_PREFIX)?.to_owned();
+        Some(Hold { name, ..hold })
+    };
+    let holds = catalog.list_holds(timeline).into_iter();
+    holds.filter_map(remove_prefix).collect()
+}
 
 /// Keeps the WAL of the lineage of `timeline` from the first segment of the base backup in `directory`.
+/// It waits up to `timeout` for the backup's end to commit.
 pub async fn record_backup(
     client: &Client,
     timeline: TimelineId,
     label: &str,
     directory: &Path,
+    timeout: Duration,
 ) -> Result<Hold, PostgresError> {
     check_data_directory(directory, timeline)?;
     let path = directory.join("backup_label");
-    let start = parse_backup_start(&read_text(&path)?);
-    let (number, lsn) = start.ok_or(PostgresError::InvalidBackupLabel(path))?;
+    let content = read_text(&path)?;
+    let start = parse_backup_start(&content);
+    let (number, start_lsn) = start.ok_or(PostgresError::InvalidBackupLabel(path))?;
     let spec = client
         .find_timeline(timeline.with_postgres_timeline(number))
         .await?;
+    let lsn = spec.segment_size.round_down(start_lsn);
+    let require_same_start = |timeline, hold: &Hold| {
+        let is_same = (timeline, hold.lsn) == (spec.id, lsn);
+        is_same.then_some(()).ok_or(PostgresError::BackupExists {
+            label: label.to_owned(),
+            timeline,
+            lsn: hold.lsn,
+        })
+    };
+    let mut lineage = Lineage::default();
+    lineage.load_relatives(client, spec.id).await?;
     let name = format!("{BACKUP_HOLD_PREFIX}{label}");
-    let hold = client
-        .create_hold(spec.id, &name, spec.segment_size.round_down(lsn))
-        .await?;
+    let catalog = client.get_catalog_client().get_catalog();
+    for relative in lineage.iter_specs() {
+        if let Ok(hold) = catalog.require_hold(relative.id, &name) {
+            require_same_start(relative.id, &hold)?;
+        }
+    }
+    find_shared_end(&lineage, spec.id, start_lsn)?;
+    // A standby writes no record at the end of a backup.
+    let has_record = content.lines().any(|line| line == "BACKUP FROM: primary");
+    let record_end = has_record.then_some((number, BackupEnd::Record(start_lsn)));
+    if let Some((number, end)) = read_manifest_end(directory)?.or(record_end) {
+        let end_timeline = timeline.with_postgres_timeline(number);
+        wait_for_backup_end(client, &lineage, end_timeline, end, timeout).await?;
+    }
+    let hold = client.create_hold(spec.id, &name, lsn).await?;
+    require_same_start(spec.id, &hold)?;
     // The hold stops every later expiry, so none can follow this check.
     if let Some(successor) = find_expired_successor(client, spec.id).await? {
         client.release_hold(spec.id, &hold).await?;
         return Err(PostgresError::ExpiredSuccessor(successor));
     }
     Ok(hold)
+}
+
+/// Returns the PostgreSQL timeline and the LSN of the backup's end, if it has a manifest.
+fn read_manifest_end(directory: &Path) -> Result<Option<(u32, BackupEnd)>, PostgresError> {
+    let path = directory.join("backup_manifest");
+    if !path.exists() {
+        return Ok(None);
+    }
+    let manifest = serde_json::from_str::<BackupManifest>(&read_text(&path)?).ok();
+    let ranges = manifest
+        .into_iter()
+        .flat_map(|manifest| manifest.wal_ranges);
+    let end = (ranges.max_by_key(|range| range.number))
+        .and_then(|range| Some((range.number, BackupEnd::Lsn(parse_lsn(&range.end_lsn)?))));
+    end.map(Some)
+        .ok_or(PostgresError::InvalidBackupManifest(path))
+}
+
+/// Returns `timeline` and the LSN at which the history of the lineage's newest timeline leaves it.
+/// It fails unless that history has the WAL of `timeline` below `lsn`.
+fn find_shared_end(
+    lineage: &Lineage,
+    timeline: TimelineId,
+    lsn: Lsn,
+) -> Result<(TimelineSpec, Lsn), PostgresError> {
+    let newest = lineage.iter_specs().next_back();
+    let newest = newest.ok_or(PostgresError::AbandonedBackup(timeline))?.id;
+    (lineage.iter_shared_ends(newest))
+        .find(|&(spec, end_lsn)| spec.id == timeline && lsn <= end_lsn)
+        .ok_or(PostgresError::AbandonedBackup(newest))
+}
+
+/// Fails unless every later primary has the end of the backup, which lies on `timeline`.
+async fn wait_for_backup_end(
+    client: &Client,
+    lineage: &Lineage,
+    timeline: TimelineId,
+    end: BackupEnd,
+    timeout: Duration,
+) -> Result<(), PostgresError> {
+    let (BackupEnd::Lsn(mut search_lsn) | BackupEnd::Record(mut search_lsn)) = end;
+    let (spec, shared_lsn) = find_shared_end(lineage, timeline, search_lsn)?;
+    let newest = lineage.get_newest().id;
+    let deadline = Instant::now() + timeout;
+    loop {
+        let is_final = has_seal_promise(client, &spec).await;
+        let commit_lsn = client.get_reader().get_commit_lsn(timeline).await?;
+        let is_found = match end {
+            // A successor has all WAL below its switch LSN.
+            BackupEnd::Lsn(lsn) => timeline != newest || lsn <= commit_lsn,
+            BackupEnd::Record(lsn) => {
+                let range = search_lsn..commit_lsn.min(shared_lsn);
+                let end_lsn = find_backup_end(client, &spec, lsn..lsn + 1, range).await?;
+                end_lsn.is_some()
+            }
+        };
+        if is_found {
+            return Ok(());
+        } else if is_final {
+            return Err(PostgresError::AbandonedBackup(newest));
+        } else if Instant::now() >= deadline {
+            return Err(PostgresError::UncommittedBackup {
+                timeline,
+                commit_lsn,
+            });
+        }
+        // The last record of the previous segment may have been incomplete.
+        let previous_lsn = commit_lsn.0.saturating_sub(spec.segment_size.to_bytes());
+        search_lsn = search_lsn.max(Lsn(previous_lsn));
+        tokio::time::sleep(COMMIT_POLL_INTERVAL).await;
+    }
+}
+
+/// Fails if a recorded backup starts below `switch_lsn` in the history of `timeline`, and ends above it.
+/// Its hold does not show the end, so a listing would take it for recoverable.
+pub(crate) async fn require_no_interrupted_backup(
+    client: &Client,
+    timeline: TimelineId,
+    switch_lsn: Lsn,
+) -> Result<(), PostgresError> {
+    let mut lineage = Lineage::default();
+    lineage.load_ancestors(client, timeline).await?;
+    let catalog = client.get_catalog_client().get_catalog();
+    for (spec, shared_lsn) in lineage.iter_shared_ends(timeline) {
+        let is_cut = switch_lsn < shared_lsn;
+        for backup in list_backups(&catalog, spec.id) {
+            if is_cut && backup.lsn < switch_lsn {
+                let commit_lsn = client.get_reader().get_commit_lsn(spec.id).await?;
+                let start_range = backup.lsn..backup.lsn + spec.segment_size.to_bytes();
+                let end = find_backup_end(client, &spec, start_range, backup.lsn..commit_lsn);
+                if end.await? > Some(switch_lsn) {
+                    return Err(PostgresError::InterruptedBackup(backup.name));
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns a timeline with expired WAL that continues `timeline` in the history of its lineage's newest.

@@ -198,6 +198,49 @@ pub enum PostgresError {
     },
     #[error("{} has no valid line START WAL LOCATION", .0.display())]
     InvalidBackupLabel(PathBuf),
+    #[error("{} is no backup manifest with a range of WAL", .0.display())]
+    InvalidBackupManifest(PathBuf),
+    #[error("backup {label} already starts at LSN {} of timeline {timeline}: choose another label, or release it first", format_lsn(*lsn))]
+    BackupExists {
+        label: String,
+        timeline: TimelineId,
+        lsn: Lsn,
+    },
+    #[error(
+        "the backup cannot be recovered, because it needs WAL that the history of timeline {0} lacks, as after a failover during the backup: take a new base backup"
+    )]
+    AbandonedBackup(TimelineId),
+    #[error("the end of the backup is not in the committed WAL of timeline {timeline}, which ends at LSN {}: check that the backup is complete, and that its server is ingested", format_lsn(*commit_lsn))]
+    UncommittedBackup {
+        timeline: TimelineId,
+        commit_lsn: Lsn,
+    },
+    #[error(
+        "backup {0} was in progress at the target of this server's recovery, so it cannot recover to the new timeline: run `walbroker postgres release-backup` first"
+    )]
+    InterruptedBackup(String),
+    #[error(
+        "timeline {timeline} is the current one of the database {name}, which gateways ingest: run `walbroker postgres remove {name}` first"
+    )]
+    IngestedDatabase { timeline: TimelineId, name: String },
+    #[error(
+        "timeline {0} is receiving WAL: stop its ingestion, or run `walbroker postgres fence` first"
+    )]
+    StreamingTimeline(TimelineId),
+    #[error("timeline {0} is no predecessor, because no timeline continues it")]
+    NoSuccessor(TimelineId),
+    #[error(
+        "recorded backup {label} needs timeline {timeline}: run `walbroker postgres release-backup {timeline} {label}` first"
+    )]
+    NeededByBackup { timeline: TimelineId, label: String },
+    #[error(
+        "hold {name} of timeline {holder} keeps the log of timeline {timeline}: run `walbroker timeline hold release {holder} {name}` first"
+    )]
+    HeldTimeline {
+        timeline: TimelineId,
+        holder: TimelineId,
+        name: String,
+    },
     #[error("timeline {timeline} and its ancestors have no recorded backup {label:?}")]
     UnknownBackup { timeline: TimelineId, label: String },
     #[error("invalid WAL file name {0:?}")]

@@ -11,6 +11,7 @@ mod backups;
 mod certificates;
 mod connection;
 mod databases;
+mod deletion;
 mod digests;
 mod error;
 mod failover;
@@ -40,8 +41,9 @@ mod socket;
 mod standby;
 mod unconfirmed_denial;
 
-pub use backups::{record_backup, release_backup};
+pub use backups::{BACKUP_HOLD_PREFIX, record_backup, release_backup};
 pub use databases::{DEFAULT_POOL, DatabaseReference, detach_database};
+pub use deletion::{require_predecessor, require_unused};
 pub use error::PostgresError;
 pub use failover::fail_over;
 pub use ingest::{ingest_shared_wal, ingest_wal};

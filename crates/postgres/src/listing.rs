@@ -1,16 +1,16 @@
 //! The state of named databases, which wakes no hibernating replica.
 
+use std::collections::BTreeSet;
 use std::iter::successors;
 use std::time::Duration;
 
-use futures::future::join_all;
 use serde::Serialize;
 use walbroker_catalog::{Catalog, DatabaseSpec, Hold, TimelineSpec};
 use walbroker_client::{Client, ClientError};
 use walbroker_core::protocol::{IngestionCondition, IngestionState, IngestionStatus};
 use walbroker_core::{Lsn, NodeId, TenantId};
 
-use crate::backups::BACKUP_HOLD_PREFIX;
+use crate::backups::list_backups;
 use crate::databases::require_database;
 use crate::reports::IngestionReporter;
 
@@ -30,8 +30,10 @@ pub struct DatabaseStatus {
     /// The WAL from here to `commit_lsn` is readable without a gap.
     pub start_lsn: Lsn,
     pub commit_lsn: Option<Lsn>,
-    /// The recorded backups, each with the start of its first segment.
+    /// The recorded backups that recover to `commit_lsn`, each with the start of its first segment.
     pub backups: Vec<Hold>,
+    /// The other recorded backups, which a point-in-time recovery has left outside the history.
+    pub abandoned_backups: Vec<Hold>,
 }
 
 /// Describes the databases `names`, or all if it is empty. It waits up to `timeout` for the replicas.
@@ -45,29 +47,30 @@ pub async fn list_databases(
         let catalog = client.get_catalog_client().look_up_all_databases().await?;
         databases.extend(catalog.iter_databases().cloned());
     }
-    for name in names {
+    for name in BTreeSet::from_iter(names) {
         databases.push(require_database(client, name).await?);
     }
-    // Each round looks up one more ancestor of every database.
-    let mut timelines = Vec::from_iter(databases.iter().map(|database| database.timeline));
+    let current_timelines = Vec::from_iter(databases.iter().map(|database| database.timeline));
+    // Each round looks up one more ancestor of every database, and the timelines that its link skips.
+    let (mut timelines, mut skipped_timelines) = (current_timelines.clone(), Vec::new());
     while !timelines.is_empty() {
+        skipped_timelines.extend(&timelines);
         let catalog = client
             .get_catalog_client()
-            .look_up_timelines(&timelines)
+            .look_up_timelines(&std::mem::take(&mut skipped_timelines))
             .await?;
-        let links = timelines
-            .iter()
-            .filter_map(|&timeline| catalog.get_link(timeline));
-        timelines = links.map(|link| link.predecessor).collect();
+        for timeline in std::mem::take(&mut timelines) {
+            if let Some(link) = catalog.get_link(timeline) {
+                let numbers =
+                    link.predecessor.get_postgres_timeline() + 1..timeline.get_postgres_timeline();
+                skipped_timelines
+                    .extend(numbers.map(|number| timeline.with_postgres_timeline(number)));
+                timelines.push(link.predecessor);
+            }
+        }
     }
     let reporter = IngestionReporter::start(client, None);
-    let query_status = async |database: &DatabaseSpec| {
-        let mut handle = reporter.add_timeline(database.timeline);
-        tokio::time::timeout(timeout, handle.query_status())
-            .await
-            .ok()
-    };
-    let statuses = join_all(databases.iter().map(query_status)).await;
+    let statuses = reporter.query_statuses(&current_timelines, timeout).await;
     let catalog = client.get_catalog_client().get_catalog();
     let entries = databases.into_iter().zip(statuses);
     Ok(entries
@@ -83,21 +86,25 @@ fn build_status(
 ) -> Option<DatabaseStatus> {
     let spec = catalog.get_timeline(database.timeline)?;
     // An expiry in a timeline leaves a gap after its predecessor.
-    let find_predecessor = |spec: &TimelineSpec| {
+    let find_predecessor = |&(spec, end_lsn): &(TimelineSpec, Lsn)| {
         let link = catalog
             .get_link(spec.id)
-            .filter(|_| catalog.get_archive_start_lsn(spec) == spec.start_lsn)?;
-        catalog.get_timeline(link.predecessor)
+            .filter(|_| catalog.get_archive_start_lsn(&spec) == spec.start_lsn)?;
+        let end_lsn = end_lsn.min(link.switch_lsn);
+        Some((catalog.get_timeline(link.predecessor)?, end_lsn))
     };
-    let members = successors(Some(spec), find_predecessor);
-    let mut backups = Vec::from_iter(members.clone().flat_map(|spec| catalog.list_holds(spec.id)));
-    backups.retain_mut(|hold| {
-        let label = hold
-            .name
-            .strip_prefix(BACKUP_HOLD_PREFIX)
-            .map(str::to_owned);
-        label.map(|label| hold.name = label).is_some()
-    });
+    let members = Vec::from_iter(successors(Some((spec, Lsn(u64::MAX))), find_predecessor));
+    let (mut backups, mut abandoned_backups) = (Vec::new(), Vec::new());
+    for relative in catalog.iter_lineage(spec.id) {
+        let member = members.iter().find(|(spec, _)| spec.id == relative.id);
+        for backup in list_backups(catalog, relative.id) {
+            if member.is_some_and(|&(_, end_lsn)| backup.lsn < end_lsn) {
+                backups.push(backup);
+            } else {
+                abandoned_backups.push(backup);
+            }
+        }
+    }
     backups.sort_by_key(|hold| hold.lsn);
     // A stopped server's refusal of connections is no error.
     let report = status
@@ -120,10 +127,11 @@ fn build_status(
             _ => None,
         }),
         error: report.and_then(|report| Some(report.condition.get_error()?.to_owned())),
-        start_lsn: members
-            .map(|spec| catalog.get_archive_start_lsn(&spec))
+        start_lsn: (members.iter())
+            .map(|(spec, _)| catalog.get_archive_start_lsn(spec))
             .min()?,
         commit_lsn: status.as_ref().map(|status| status.commit_lsn),
         backups,
+        abandoned_backups,
     })
 }

@@ -16,6 +16,7 @@ use walbroker_core::{Lsn, TenantId, TimelineId};
 
 use crate::PostgresError;
 use crate::ancestry::Ancestry;
+use crate::backups::require_no_interrupted_backup;
 use crate::databases::plan_database_move;
 use crate::failover::check_catalog_writes;
 use crate::lineage::{Entry, Lineage, look_up_timeline};
@@ -254,6 +255,9 @@ impl Successor<'_> {
         }
         // The first verification keeps a wrong server from sealing a healthy timeline.
         let retained_lsn = self.verify_switch(server, &ancestry, switch_lsn).await?;
+        if self.may_branch {
+            require_no_interrupted_backup(client, predecessor, switch_lsn).await?;
+        }
         if !is_sealed {
             check_catalog_writes(client, &self.predecessor).await?;
         }

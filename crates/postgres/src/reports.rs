@@ -78,6 +78,20 @@ impl IngestionReporter {
         let _reporter = self.clone();
         IngestionHandle { slot, _reporter }
     }
+
+    /// Returns the status of each of `timelines`, which must differ, unless it takes over `timeout`.
+    pub(crate) async fn query_statuses(
+        &self,
+        timelines: &[TimelineId],
+        timeout: Duration,
+    ) -> Vec<Option<IngestionStatus>> {
+        let query_status = async |&timeline: &TimelineId| {
+            let mut handle = self.add_timeline(timeline);
+            let query = handle.query_status();
+            tokio::time::timeout(timeout, query).await.ok()
+        };
+        futures::future::join_all(timelines.iter().map(query_status)).await
+    }
 }
 
 impl IngestionHandle {

@@ -29,7 +29,7 @@ pub(crate) enum Command {
     RecordBackup {
         #[command(flatten)]
         backup: BackupArguments,
-        /// The backup, or a directory with its file backup_label
+        /// The backup, or a directory with its file backup_label, and with backup_manifest if it has one
         directory: PathBuf,
     },
     /// Let the WAL of a recorded backup expire
@@ -65,7 +65,9 @@ pub(crate) async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::RecordBackup { backup, directory } => {
             let client = Client::connect_without_listing(&backup.client).await?;
             let timeline = backup.database.find_timeline(&client).await?;
-            walbroker_postgres::record_backup(&client, timeline, &backup.label, &directory).await?;
+            let (label, timeout) = (&backup.label, backup.client.timeout);
+            walbroker_postgres::record_backup(&client, timeline, label, &directory, timeout)
+                .await?;
         }
         Command::ReleaseBackup(backup) => {
             let client = Client::connect_without_listing(&backup.client).await?;
@@ -105,5 +107,14 @@ fn format_databases(databases: &[DatabaseStatus]) -> String {
             status.error.as_ref()?.escape_debug()
         ))
     });
-    format_table(header, databases.iter().map(format_row)) + &String::from_iter(errors)
+    let abandoned_backups = databases.iter().flat_map(|status| {
+        status.abandoned_backups.iter().map(|backup| {
+            format!(
+                "\n{}: backup {} does not recover to the current timeline: release it",
+                status.database.name, backup.name
+            )
+        })
+    });
+    let notes = String::from_iter(errors.chain(abandoned_backups));
+    format_table(header, databases.iter().map(format_row)) + &notes
 }

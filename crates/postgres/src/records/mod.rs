@@ -1,5 +1,6 @@
 //! Finds where a WAL record ends, from its length and the page headers that interrupt it.
 
+mod backup_end;
 mod boundaries;
 mod segments;
 
@@ -11,6 +12,7 @@ use walbroker_client::Client;
 use walbroker_client::internal::is_transaction_end;
 use walbroker_core::{Lsn, SegmentSize};
 
+pub(crate) use self::backup_end::find_backup_end;
 pub(crate) use self::boundaries::RecordScanner;
 pub(crate) use self::segments::{
     build_segment_header, find_divergence, has_broken_link, has_continuation_flag,

@@ -409,6 +409,40 @@ async fn limit_of_the_catalog_applies_and_ends_without_a_restart() {
 }
 
 #[tokio::test]
+async fn settings_of_a_tenant_without_timelines_are_deleted_only_when_confirmed() {
+    let fixture = Fixture::start(|_| {}).await;
+    let policy = ["retention", "set", "tenant:7", "--max-age=unlimited"];
+    fixture.run_command(&policy).await;
+    let deletion = ["timeline", "delete", "--tenant=7"];
+    let command = fixture.build_command_as(Identity::Admin, &deletion);
+    expect_failure(command, "and its retention policy cannot be undone").await;
+    let policy = fixture
+        .run_command(&["retention", "show", "tenant:7"])
+        .await;
+    assert_ne!(policy["source"], Value::Null);
+}
+
+#[tokio::test]
+async fn held_timeline_is_deleted_only_after_the_release() {
+    let fixture = Fixture::start(|_| {}).await;
+    let timeline = fixture.create_timeline(7, 100).await.to_string();
+    let creation = [
+        "timeline",
+        "hold",
+        "create",
+        &timeline,
+        "audit",
+        "--lsn=65536",
+    ];
+    fixture.cluster.run_command(&creation).await;
+    let deletion = ["timeline", "delete", &timeline];
+    expect_failure(fixture.cluster.build_command(&deletion), "hold audit").await;
+    let release = ["timeline", "hold", "release", &timeline, "audit"];
+    fixture.cluster.run_command(&release).await;
+    fixture.cluster.run_command(&deletion).await;
+}
+
+#[tokio::test]
 async fn tenant_is_deleted_only_when_confirmed_and_the_command_can_be_repeated() {
     let fixture = Fixture::start(|_| {}).await;
     let mut timelines = [
@@ -426,7 +460,11 @@ async fn tenant_is_deleted_only_when_confirmed_and_the_command_can_be_repeated()
 
     let deletion = ["timeline", "delete", "--tenant=7"];
     let command = fixture.build_command_as(Identity::Admin, &deletion);
-    expect_failure(command, "deleting 2 timelines of tenant 7 cannot be undone").await;
+    expect_failure(
+        command,
+        "deleting 2 timelines of tenant 7 and its retention policy and its limit cannot be undone",
+    )
+    .await;
     let confirmed = [&deletion[..], &["--yes"]].concat();
     let command = fixture.build_command_as(Identity::Writer(TenantId(7)), &confirmed);
     expect_failure(command, "permission denied").await;

@@ -6,11 +6,11 @@ use anyhow::ensure;
 use serde_json::json;
 use walbroker_catalog::{Change, LimitScope, Listing, RetentionScope, TimelinePage};
 use walbroker_client::ClientSettings;
-use walbroker_core::{FormatLevel, TenantId, TimelineId};
+use walbroker_core::{TenantId, TimelineId};
 use walbroker_remote_store::CatalogClient;
 
 use super::catalog::PAGE_TIMELINE_COUNT;
-use crate::catalog::{open_catalog_as_administrator, read_listing};
+use crate::catalog::{connect_as_administrator, read_listing};
 use crate::output::{OutputArguments, format_count};
 
 #[derive(clap::Args)]
@@ -37,12 +37,20 @@ pub(crate) struct Arguments {
 }
 
 pub(super) async fn delete_timelines(mut arguments: Arguments) -> anyhow::Result<()> {
-    let catalog = open_catalog_as_administrator(&arguments.client).await?;
+    let client = connect_as_administrator(&arguments.client).await?;
+    let catalog = client.get_catalog_client();
     if let Some(tenant) = arguments.tenant {
-        return delete_tenant(&arguments, &catalog, tenant).await;
+        return delete_tenant(&arguments, catalog, tenant).await;
     }
     arguments.timelines.sort_unstable();
     arguments.timelines.dedup();
+    if arguments.discard_predecessor {
+        for &timeline in &arguments.timelines {
+            walbroker_postgres::require_predecessor(&client, timeline).await?;
+        }
+    }
+    let timeout = arguments.client.timeout;
+    walbroker_postgres::require_unused(&client, &arguments.timelines, timeout).await?;
     let build_change = if arguments.discard_predecessor {
         Change::DeletePredecessor
     } else {
@@ -67,10 +75,26 @@ async fn delete_tenant(
     tenant: TenantId,
 ) -> anyhow::Result<()> {
     let timelines = list_tenant_timelines(&arguments.client, tenant).await?;
-    let subject = format!(
-        "{} of tenant {tenant}",
-        format_count(timelines.len() as u64, "timeline")
-    );
+    let (policy_scope, limit_scope) = (RetentionScope::Tenant(tenant), LimitScope::Tenant(tenant));
+    let current = catalog.get_catalog();
+    let limits = current.list_tenant_limits();
+    // The next owner of the id would inherit them.
+    let (mut setting_changes, mut setting_names) = (Vec::new(), Vec::new());
+    if current.get_retention_policy(policy_scope).is_some() {
+        let (scope, policy) = (policy_scope, None);
+        setting_changes.push(Change::SetRetentionPolicy { scope, policy });
+        setting_names.push("its retention policy");
+    }
+    if limits.iter().any(|&(scope, _)| scope == limit_scope) {
+        let (scope, limit) = (limit_scope, None);
+        setting_changes.push(Change::SetTenantLimit { scope, limit });
+        setting_names.push("its limit");
+    }
+    let timeline_count = format_count(timelines.len() as u64, "timeline");
+    let subject = format!("{timeline_count} of tenant {tenant}");
+    let subject = [&[subject.as_str()], &setting_names[..]]
+        .concat()
+        .join(" and ");
     if arguments.dry_run {
         return arguments.output.print_value(
             &json!({"tenant": tenant, "would_delete": timelines}),
@@ -80,7 +104,7 @@ async fn delete_tenant(
             },
         );
     }
-    if !arguments.yes && !timelines.is_empty() {
+    if !(arguments.yes || timelines.is_empty() && setting_changes.is_empty()) {
         confirm_deletion(&subject, tenant)?;
     }
     // In this order, an interruption leaves no PostgreSQL timeline without its predecessor.
@@ -93,22 +117,11 @@ async fn delete_tenant(
         .len();
     ensure!(
         new_count == 0,
-        "deleted {subject}, but {} created meanwhile: stop the tenant's programs, and repeat the command",
+        "deleted {timeline_count} of tenant {tenant}, but {} created meanwhile: stop the tenant's programs, and repeat the command",
         format_count(new_count as u64, "timeline")
     );
-    // The next owner of the id would inherit them.
-    if catalog.get_catalog().get_format_level() >= FormatLevel::TAGGED {
-        let (scope, policy) = (RetentionScope::Tenant(tenant), None);
-        let limit_change = Change::SetTenantLimit {
-            scope: LimitScope::Tenant(tenant),
-            limit: None,
-        };
-        catalog
-            .commit_unconditionally(vec![
-                Change::SetRetentionPolicy { scope, policy },
-                limit_change,
-            ])
-            .await?;
+    if !setting_changes.is_empty() {
+        catalog.commit_unconditionally(setting_changes).await?;
     }
     arguments
         .output

@@ -2,6 +2,7 @@
 //! `cargo test --test postgres -- --ignored`.
 
 mod archiving;
+mod backups;
 mod branches;
 mod certificates;
 mod expiry;
