@@ -30,7 +30,7 @@ the server loads no code of ours.
 A terminated backend, or a restart, makes a local commit visible before walbroker has it. Its client gets no result. Deferring SIGTERM too would
 leave no way to free connections in an outage, and would not cover a crash. Making every later read wait would stop all reads of a restarted
 primary, including those of `init`. The two runs: `ingest` is down and the primary crashes after a local commit, which in one run a quorum had received, and
-in the other not. The restarted primary has the same disk and no connection in both, and must answer reads in the first.
+in the other not. The restarted primary has the same disk and no connection in both, and must answer reads in the first. [A later fix](bug-unconfirmed-rows-on-primary.md) drops that premise.
 
 ## Standbys that stream
 

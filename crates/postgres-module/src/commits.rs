@@ -2,15 +2,21 @@
 
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::null_mut;
-use std::sync::OnceLock;
+use std::sync::{Once, OnceLock};
 
 use crate::STANDBY_NAME;
 use crate::cancellation::{defer_cancellation, resume_cancellation};
 use crate::connections::register_connection;
 use crate::ffi::{self, Pointer, get_setting, report_message};
-use crate::first_commit::{PREPARED_HINT, ROLLBACK_HINT, wait_for_first_stream};
+use crate::first_commit::{
+    PREPARED_HINT, ROLLBACK_HINT, require_wal_senders, wait_for_first_stream,
+};
+use crate::functions::{log_sequence_use, reset_sequence_use};
+use crate::ownership::record_timelines;
+use crate::termination::{defer_termination, resume_termination};
 
 static NEXT_UTILITY_HOOK: OnceLock<ffi::ProcessUtility> = OnceLock::new();
+static FIRST_TRANSACTION: Once = Once::new();
 
 pub(crate) unsafe fn install_hooks() {
     unsafe {
@@ -26,15 +32,25 @@ unsafe extern "C" fn handle_transaction_event(event: c_int, _argument: Pointer) 
         match event {
             ffi::XACT_EVENT_PRE_COMMIT => {
                 // The start of a connection is a transaction too.
-                admit_standby();
+                if ffi::am_walsender {
+                    admit_standby();
+                }
+                // No client learns of the removal of its temporary tables, and no signal could end its wait.
+                if ffi::proc_exit_inprogress {
+                    ffi::synchronous_commit = ffi::SYNCHRONOUS_COMMIT_LOCAL_FLUSH;
+                    return;
+                }
+                log_sequence_use();
                 // A transaction without an id has changed nothing, and does not wait.
-                if ffi::GetTopTransactionIdIfAny() != 0 && !is_maintenance() {
+                if ffi::GetTopTransactionIdIfAny() != 0 && !is_autovacuum() {
                     protect_commit(ffi::XactLastRecEnd != 0, ROLLBACK_HINT);
                 }
             }
             ffi::XACT_EVENT_PRE_PREPARE => protect_commit(true, ROLLBACK_HINT),
             ffi::XACT_EVENT_COMMIT | ffi::XACT_EVENT_PREPARE | ffi::XACT_EVENT_ABORT => {
+                reset_sequence_use();
                 resume_cancellation();
+                resume_termination();
             }
             _ => {}
         }
@@ -72,13 +88,9 @@ unsafe extern "C" fn handle_utility_statement(
     }
 }
 
-/// Returns whether no client learns of this process's commits: those of autovacuum, which always has
-/// `synchronous_commit = local`, and the removal of temporary tables at the end of a session.
-unsafe fn is_maintenance() -> bool {
-    unsafe {
-        ffi::proc_exit_inprogress
-            || CStr::from_ptr(ffi::GetBackendTypeDesc(ffi::MyBackendType)) == c"autovacuum worker"
-    }
+/// Autovacuum always has `synchronous_commit = local`, and no client learns of its commits.
+unsafe fn is_autovacuum() -> bool {
+    unsafe { CStr::from_ptr(ffi::GetBackendTypeDesc(ffi::MyBackendType)) == c"autovacuum worker" }
 }
 
 /// Raises an error, unless only walbroker's confirmation or the end of this process can end the wait of
@@ -92,18 +104,13 @@ unsafe fn protect_commit(has_wal: bool, timeout_hint: &CStr) {
                 c"Set synchronous_commit = on in the session, role, database, subscription or server that changes it.",
             );
         }
-        if ffi::max_wal_senders == 0 {
-            report_message(
-                ffi::ERROR,
-                c"cannot commit without walbroker, as max_wal_senders = 0 would",
-                c"Raise max_wal_senders, and restart the server.",
-            );
-        }
+        require_wal_senders();
         if has_wal {
             wait_for_first_stream(timeout_hint);
         }
         // Before the minor releases of May 2025, no commit waits until the checkpointer has called this.
         ffi::SyncRepUpdateSyncStandbysDefined();
+        defer_termination();
         defer_cancellation();
     }
 }
@@ -112,10 +119,10 @@ unsafe fn protect_commit(has_wal: bool, timeout_hint: &CStr) {
 /// `walbroker postgres`.
 unsafe fn admit_standby() {
     unsafe {
-        if !ffi::am_walsender
-            || !get_setting(c"application_name")
-                .to_bytes()
-                .eq_ignore_ascii_case(STANDBY_NAME.to_bytes())
+        FIRST_TRANSACTION.call_once(|| record_timelines());
+        if !get_setting(c"application_name")
+            .to_bytes()
+            .eq_ignore_ascii_case(STANDBY_NAME.to_bytes())
         {
             return;
         }

@@ -47,6 +47,11 @@ impl Conninfo {
         str::from_utf8(&option?.1).ok()
     }
 
+    /// The last value of a keyword applies.
+    pub(crate) fn append_value(&mut self, keyword: &str, value: String) {
+        self.0.push((keyword.into(), value.into()));
+    }
+
     /// Moves the first `host_count` hosts to the end. Each list has one entry for all hosts, or one for each.
     pub(crate) fn rotate_hosts(&mut self, host_count: usize) {
         for (keyword, value) in &mut self.0 {

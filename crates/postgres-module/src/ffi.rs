@@ -5,7 +5,7 @@
 //! with the headers of a new version before extending [`SUPPORTED_VERSIONS`].
 
 use std::ffi::{CStr, c_char, c_int, c_long, c_void};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 pub(crate) const SUPPORTED_VERSIONS: RangeInclusive<c_int> = 15..=18;
 
@@ -25,6 +25,7 @@ pub(crate) const XACT_EVENT_PREPARE: c_int = 4;
 pub(crate) const XACT_EVENT_PRE_COMMIT: c_int = 5;
 pub(crate) const XACT_EVENT_PRE_PREPARE: c_int = 7;
 
+pub(crate) const SYNCHRONOUS_COMMIT_LOCAL_FLUSH: c_int = 1;
 pub(crate) const SYNCHRONOUS_COMMIT_REMOTE_WRITE: c_int = 2;
 pub(crate) const DEST_REMOTE: c_int = 2;
 
@@ -41,6 +42,17 @@ pub(crate) const PG_WAIT_EXTENSION: u32 = 0x0700_0000;
 pub(crate) const CONTROL_STATE_OFFSET: usize = 16;
 pub(crate) const DB_IN_ARCHIVE_RECOVERY: c_int = 5;
 
+/// The offset of `checkPoint` in `pg_control`.
+pub(crate) const CONTROL_CHECKPOINT_OFFSET: usize = 32;
+
+pub(crate) const OAT_FUNCTION_EXECUTE: c_int = 4;
+
+pub(crate) const RM_XLOG_ID: u8 = 0;
+pub(crate) const XLOG_NOOP: u8 = 0x20;
+
+/// From `FirstUnpinnedObjectId` to `FirstNormalObjectId`: the objects that the scripts of `initdb` create.
+pub(crate) const SYSTEM_VIEW_IDS: Range<u32> = 12_000..16_384;
+
 /// `object_not_in_prerequisite_state`, SQLSTATE 55000, with 6 bits for each character.
 const ERRCODE_INVALID_STATE: c_int = 5 | 5 << 6;
 
@@ -48,6 +60,40 @@ pub(crate) type Pointer = *mut c_void;
 
 pub(crate) type ProcessUtility =
     unsafe extern "C" fn(Pointer, *const c_char, bool, c_int, Pointer, Pointer, Pointer, Pointer);
+
+pub(crate) type ObjectAccess = unsafe extern "C" fn(c_int, u32, u32, c_int, Pointer);
+
+/// `ExecutorCheckPerms_hook_type`. Version 15 has only two arguments, so a hook forwards them as registers.
+pub(crate) type CheckPermissions = unsafe extern "C" fn(usize, usize, usize) -> bool;
+
+/// The start of a `List` of pointers.
+#[repr(C)]
+pub(crate) struct List {
+    tag: c_int,
+    length: c_int,
+    capacity: c_int,
+    elements: *const Pointer,
+}
+
+impl List {
+    /// An empty `list` is null.
+    pub(crate) unsafe fn get_elements<'a>(list: *const Self) -> &'a [Pointer] {
+        unsafe {
+            list.as_ref().map_or(&[], |list| {
+                std::slice::from_raw_parts(list.elements, list.length as usize)
+            })
+        }
+    }
+}
+
+/// The start of `WalSndCtlData`.
+#[repr(C)]
+pub(crate) struct WalSenderControl {
+    queues: [[Pointer; 2]; 3],
+    confirmed_write_lsn: u64,
+    /// The highest LSN that a synchronous standby has reported since the server's start.
+    pub(crate) confirmed_flush_lsn: u64,
+}
 
 /// Any entry of `WalReceiverFunctions`. Their signatures differ between versions, but each has at most six
 /// integers or pointers, which x86-64 and AArch64 pass in registers. A wrapper forwards those unread.
@@ -85,17 +131,23 @@ pub(crate) struct BackgroundWorker<const MAX_PATH_BYTES: usize> {
 
 unsafe extern "C" {
     pub(crate) static mut ActivePortal: Pointer;
+    pub(crate) static mut ExecutorCheckPerms_hook: Option<CheckPermissions>;
     pub(crate) static mut InterruptPending: c_int;
     pub(crate) static mut IsBinaryUpgrade: bool;
     pub(crate) static mut IsPostmasterEnvironment: bool;
     pub(crate) static mut MyBackendType: c_int;
     pub(crate) static mut MyLatch: Pointer;
+    /// The first field of a `Port` is its socket.
+    pub(crate) static mut MyProcPort: *const c_int;
+    pub(crate) static mut ProcDiePending: c_int;
     pub(crate) static mut ProcessUtility_hook: Option<ProcessUtility>;
     pub(crate) static mut QueryCancelPending: c_int;
     pub(crate) static mut WalReceiverFunctions: *mut ReceiverFunction;
+    pub(crate) static mut WalSndCtl: *const WalSenderControl;
     pub(crate) static mut XactLastRecEnd: u64;
     pub(crate) static mut am_walsender: bool;
     pub(crate) static mut max_wal_senders: c_int;
+    pub(crate) static mut object_access_hook: Option<ObjectAccess>;
     pub(crate) static mut proc_exit_inprogress: bool;
     pub(crate) static mut process_shared_preload_libraries_in_progress: bool;
     pub(crate) static mut shmem_startup_hook: Option<unsafe extern "C" fn()>;
@@ -134,9 +186,12 @@ unsafe extern "C" {
     );
     pub(crate) fn GetBackendTypeDesc(backend_type: c_int) -> *const c_char;
     pub(crate) fn GetCommandTagName(tag: c_int) -> *const c_char;
+    pub(crate) fn GetTopTransactionId() -> u32;
     pub(crate) fn GetTopTransactionIdIfAny() -> u32;
     pub(crate) fn GetXLogReplayRecPtr(timeline: *mut u32) -> u64;
+    pub(crate) fn IsSharedRelation(id: u32) -> bool;
     pub(crate) fn IsSubTransaction() -> bool;
+    pub(crate) fn PostmasterIsAliveInternal() -> bool;
     pub(crate) fn ProcessInterrupts();
     pub(crate) fn RecoveryInProgress() -> bool;
     pub(crate) fn RegisterBackgroundWorker(worker: Pointer);
@@ -166,6 +221,9 @@ unsafe extern "C" {
         timeout_milliseconds: c_long,
         wait_event: u32,
     ) -> c_int;
+    pub(crate) fn XLogBeginInsert();
+    pub(crate) fn XLogInsert(manager: u8, kind: u8) -> u64;
+    pub(crate) fn XLogRegisterData(data: *const c_char, byte_count: u32);
     pub(crate) fn load_file(name: *const c_char, is_restricted: bool);
     pub(crate) fn pfree(allocation: Pointer);
     pub(crate) fn standard_ProcessUtility(
@@ -226,6 +284,15 @@ pub(crate) unsafe fn get_blocking_receiver_indexes() -> [usize; 5] {
     match unsafe { get_server_version() } {
         ..17 => [0, 4, 6, 7, 8],
         _ => [0, 4, 7, 8, 9],
+    }
+}
+
+/// Returns the offset of `relid` in the entries that [`CheckPermissions`] gets, and the index of their list
+/// among its arguments. They are `RangeTblEntry` in version 15, and later `RTEPermissionInfo`.
+pub(crate) unsafe fn get_permission_entry_layout() -> (usize, usize) {
+    match unsafe { get_server_version() } {
+        ..16 => (8, 0),
+        _ => (4, 1),
     }
 }
 

@@ -35,7 +35,7 @@ pub(crate) unsafe fn define_timeout() {
     unsafe {
         ffi::DefineCustomIntVariable(
             c"walbroker.first_stream_timeout".as_ptr(),
-            c"Sets how long a commit waits for walbroker's first stream since the server's start."
+            c"Sets how long a commit or a read waits for walbroker's first stream since the server's start."
                 .as_ptr(),
             null(),
             &raw mut TIMEOUT_MILLISECONDS,
@@ -58,16 +58,29 @@ pub(crate) unsafe fn wait_for_first_stream(timeout_hint: &CStr) {
     if has_streamed.load(Relaxed) {
         return;
     }
+    unsafe {
+        wait_for_walbroker(
+            || has_streamed.load(Relaxed) || is_streaming(),
+            c"cannot commit: walbroker has not streamed this server's WAL within walbroker.first_stream_timeout",
+            timeout_hint,
+        );
+    }
+    has_streamed.store(true, Relaxed);
+}
+
+/// Polls `is_ready`. Raises `timeout_message` after `walbroker.first_stream_timeout`.
+pub(crate) unsafe fn wait_for_walbroker(
+    is_ready: impl Fn() -> bool + Copy,
+    timeout_message: &CStr,
+    timeout_hint: &CStr,
+) {
     let (wait_start_time, mut disconnected_time) = (Instant::now(), Duration::ZERO);
     unsafe {
-        while !has_streamed.load(Relaxed) && !is_streaming() {
+        while !is_ready() {
+            require_wal_senders();
             let timeout = Duration::from_millis(TIMEOUT_MILLISECONDS as u64);
             if disconnected_time >= timeout || wait_start_time.elapsed() >= timeout + MAX_PAUSE {
-                report_message(
-                    ffi::ERROR,
-                    c"cannot commit: walbroker has not streamed this server's WAL within walbroker.first_stream_timeout",
-                    timeout_hint,
-                );
+                report_message(ffi::ERROR, timeout_message, timeout_hint);
             }
             let start_time = Instant::now();
             std::thread::sleep(POLL_INTERVAL);
@@ -79,7 +92,18 @@ pub(crate) unsafe fn wait_for_first_stream(timeout_hint: &CStr) {
             }
         }
     }
-    has_streamed.store(true, Relaxed);
+}
+
+pub(crate) unsafe fn require_wal_senders() {
+    unsafe {
+        if ffi::max_wal_senders == 0 {
+            report_message(
+                ffi::ERROR,
+                c"cannot commit without walbroker, as max_wal_senders = 0 would",
+                c"Raise max_wal_senders, and restart the server.",
+            );
+        }
+    }
 }
 
 /// Returns whether walbroker confirms WAL. Ingestion does so only once it has opened the timeline.

@@ -4,15 +4,17 @@
 //!
 //! | Cause | Effect with this module |
 //! |---|---|
-//! | `synchronous_standby_names`, also after a reload | It is fixed at `walbroker`. |
+//! | `synchronous_standby_names`, also after a reload | It is fixed at `walbroker`, and saved for a start without the module. |
 //! | Another standby with that name | Its connection is refused. |
 //! | `synchronous_commit = local` or `off`, `max_wal_senders = 0` | The commit fails, and rolls back. |
 //! | A cancel request or a timeout | It is deferred until the commit has ended. |
-//! | `pg_terminate_backend`, a shutdown | Unchanged: the connection closes without a result. |
+//! | `pg_terminate_backend` | The connection closes without a result, and the commit keeps waiting. |
+//! | A shutdown or a crash | The connection closes without a result. After the restart, `reads` wait. |
+//! | `nextval` in a transaction that writes nothing | The commit waits. |
 //!
 //! `first_commit` makes a server that walbroker has not found refuse commits. `promotion` keeps a
 //! crashed standby from becoming a primary, and `old_slots` a former primary from retaining all WAL.
-//! `receiver` gives a standby the timeouts that it lacks.
+//! `receiver` gives a standby the timeouts that it lacks, and `ownership` tells the copies of a template apart.
 //!
 //! Every `unsafe` function here must run on the main thread of a PostgreSQL process.
 
@@ -22,11 +24,16 @@ mod connections;
 mod conninfo;
 mod ffi;
 mod first_commit;
+mod functions;
 mod idle_receiver;
 mod old_slots;
+mod ownership;
 mod promotion;
+mod reads;
 mod receiver;
 mod shared_state;
+mod standby_name;
+mod termination;
 
 use std::ffi::{CStr, c_char, c_int};
 use std::mem::offset_of;
@@ -79,15 +86,7 @@ unsafe extern "C" fn initialize_module() {
         if !ffi::IsPostmasterEnvironment || ffi::IsBinaryUpgrade {
             return;
         }
-        let names = get_setting(c"synchronous_standby_names");
-        if !names.is_empty() && names != STANDBY_NAME {
-            report_message(
-                ffi::WARNING,
-                c"walbroker replaces the configured synchronous_standby_names with 'walbroker'",
-                c"Commits wait for no other standby. Remove the setting.",
-            );
-        }
-        override_setting(c"synchronous_standby_names", STANDBY_NAME);
+        standby_name::set_standby_name();
         // A standby that streams can get ahead of the quorum. `restore-wal` refuses the setting, but a
         // reload could start the stream before its next call.
         if get_setting(c"primary_conninfo").is_empty() {
@@ -97,23 +96,25 @@ unsafe extern "C" fn initialize_module() {
         connections::create_lock_file();
         first_commit::define_timeout();
         commits::install_hooks();
+        functions::install_hook();
+        reads::install_hooks();
         promotion::install_hook();
         if Path::new(promotion::STANDBY_SIGNAL_FILE).exists() {
             old_slots::register_worker();
             receiver::install_hooks();
             idle_receiver::install_hook();
         }
+        define_read_only_setting(
+            c"walbroker.timelines",
+            c"Shows the timelines whose slots this server, or the source of its base backup, has had last.",
+            c"".as_ptr(),
+            ownership::show_timelines as *mut _,
+        );
         // `walbroker postgres` reads this setting, so it is defined last.
-        ffi::DefineCustomStringVariable(
-            c"walbroker.module_version".as_ptr(),
-            c"Shows the version of the walbroker module.".as_ptr(),
-            null(),
-            Box::leak(Box::new(null_mut())),
+        define_read_only_setting(
+            c"walbroker.module_version",
+            c"Shows the version of the walbroker module.",
             VERSION,
-            ffi::PGC_INTERNAL,
-            0,
-            null_mut(),
-            null_mut(),
             null_mut(),
         );
         report_message(
@@ -132,6 +133,28 @@ unsafe fn override_setting(name: &CStr, value: &CStr) {
             value.as_ptr(),
             ffi::PGC_POSTMASTER,
             ffi::PGC_S_OVERRIDE,
+        );
+    }
+}
+
+unsafe fn define_read_only_setting(
+    name: &'static CStr,
+    description: &'static CStr,
+    value: *const c_char,
+    show_hook: ffi::Pointer,
+) {
+    unsafe {
+        ffi::DefineCustomStringVariable(
+            name.as_ptr(),
+            description.as_ptr(),
+            null(),
+            Box::leak(Box::new(null_mut())),
+            value,
+            ffi::PGC_INTERNAL,
+            0,
+            null_mut(),
+            null_mut(),
+            show_hook,
         );
     }
 }

@@ -91,20 +91,39 @@ unsafe extern "C" fn drop_old_slots(_argument: usize) {
     }
 }
 
-/// Returns the PostgreSQL timeline and the name of the oldest slot that ingestion has used. The slot of a
-/// failover is not among them, because a repetition can need it on a later timeline.
+/// Returns the PostgreSQL timeline and the name of the oldest slot that ingestion has used.
 fn find_oldest_slot() -> Option<(u32, [u8; 64])> {
+    let slot = list_slots().into_iter().next()?;
+    let name = pad_text(&CString::new(slot.name).ok()?)?;
+    Some((slot.postgres_timeline, name))
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct IngestionSlot {
+    pub(crate) postgres_timeline: u32,
+    /// The id of walbroker's timeline.
+    pub(crate) timeline: String,
+    name: String,
+}
+
+/// Returns the slots that ingestion has used, oldest first. The slot of a failover is not among them,
+/// because a repetition can need it on a later timeline.
+pub(crate) fn list_slots() -> Vec<IngestionSlot> {
     let parse_entry = |entry: std::io::Result<fs::DirEntry>| {
         let name = entry.ok()?.file_name().into_string().ok()?;
         let suffix = name.strip_prefix("walbroker_")?;
-        let id = suffix.strip_prefix("replacement_").unwrap_or(suffix);
-        let id = u128::from_str_radix(id, 16)
+        let timeline = suffix.strip_prefix("replacement_").unwrap_or(suffix);
+        let id = u128::from_str_radix(timeline, 16)
             .ok()
-            .filter(|_| id.len() == 32)?;
-        Some(((id >> 32) as u32, pad_text(&CString::new(name).ok()?)?))
+            .filter(|_| timeline.len() == 32)?;
+        Some(IngestionSlot {
+            postgres_timeline: (id >> 32) as u32,
+            timeline: timeline.to_owned(),
+            name,
+        })
     };
-    fs::read_dir("pg_replslot")
-        .ok()?
-        .filter_map(parse_entry)
-        .min()
+    let entries = fs::read_dir("pg_replslot").into_iter().flatten();
+    let mut slots = Vec::from_iter(entries.filter_map(parse_entry));
+    slots.sort();
+    slots
 }

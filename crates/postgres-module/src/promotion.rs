@@ -49,7 +49,10 @@ unsafe fn restore_standby_signal() {
 
 /// The state changes before a promoted server accepts its first write.
 fn has_crashed_in_recovery() -> bool {
-    let content = fs::read("global/pg_control").unwrap_or_default();
-    let state = content.get(ffi::CONTROL_STATE_OFFSET..);
-    state.is_some_and(|state| state.starts_with(&ffi::DB_IN_ARCHIVE_RECOVERY.to_ne_bytes()))
+    read_control_field(ffi::CONTROL_STATE_OFFSET) == Some(ffi::DB_IN_ARCHIVE_RECOVERY.to_ne_bytes())
+}
+
+pub(crate) fn read_control_field<const N: usize>(offset: usize) -> Option<[u8; N]> {
+    let content = fs::read("global/pg_control").ok()?;
+    content.get(offset..)?.first_chunk().copied()
 }

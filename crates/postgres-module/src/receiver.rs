@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use crate::conninfo::Conninfo;
 use crate::ffi::{self, ReceiverFunction, report_message};
+use crate::ownership::format_timelines;
 use crate::shared_state::get_shared_state;
 
 const GATEWAY_USER_SUFFIX: &str = "@walbroker";
@@ -98,6 +99,9 @@ unsafe fn prepare_login(text: *const c_char) -> Option<(*const c_char, Duration)
         }
     }
     conninfo.rotate_hosts(state.skipped_host_count.load(Relaxed));
+    // The gateway refuses the standby of another database.
+    let options = format!("--walbroker.timelines={}", format_timelines());
+    conninfo.append_value("options", options);
     unsafe {
         let (mut event, mut timer): (libc::sigevent, _) = (std::mem::zeroed(), null_mut());
         (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_SIGNAL, libc::SIGTERM);

@@ -2,7 +2,7 @@
 
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use crate::ffi::{self, report_message};
 
@@ -12,6 +12,10 @@ static STATE: OnceLock<&SharedState> = OnceLock::new();
 pub(crate) struct SharedState {
     /// Whether a commit has found walbroker streaming.
     pub(crate) has_streamed: AtomicBool,
+    /// The last checkpoint before the server's start. Zero once walbroker has the WAL of that start.
+    pub(crate) unconfirmed_checkpoint_lsn: AtomicU64,
+    /// Whether a shutdown has ended the wait of a commit.
+    pub(crate) is_stopping: AtomicBool,
     /// Whether a WAL receiver awaits a gateway's answer, or has exited without it.
     pub(crate) is_gateway_call_pending: AtomicBool,
     /// How far the WAL receiver rotates the hosts of `primary_conninfo`.

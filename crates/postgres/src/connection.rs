@@ -158,12 +158,14 @@ impl Connection {
         Self::open(settings, &mode).await
     }
 
-    /// Opens a connection for SQL.
+    /// Opens a connection for SQL. The owner of `database` can set its `search_path`, and would otherwise
+    /// get this role to run their functions and operators.
     pub(crate) async fn open_session(
         settings: &PrimarySettings,
         database: &str,
     ) -> Result<Self, PostgresError> {
-        Self::open(settings, &[("database", database)]).await
+        let search_path = ("search_path", "pg_catalog, pg_temp");
+        Self::open(settings, &[("database", database), search_path]).await
     }
 
     async fn open(

@@ -115,12 +115,25 @@ pub(crate) fn plan_database_move(
     server: &PrimarySettings,
 ) -> Option<Change> {
     let database = catalog.find_database(timeline)?;
-    let pool = database.server.as_ref().map(|server| server.pool.clone());
+    let move_server = |previous: &DatabaseServer| DatabaseServer {
+        // The gateways have only this role's password.
+        user: previous.user.clone(),
+        ..server.to_database_server(previous.pool.clone())
+    };
     Some(Change::PutDatabase(DatabaseSpec {
         name: database.name.clone(),
         timeline,
-        server: pool.map(|pool| server.to_database_server(pool)),
+        server: database.server.as_ref().map(move_server),
     }))
+}
+
+/// Returns the pool of the database `name`, or the default if it is new or has no gateways.
+pub async fn find_pool(client: &Client, name: &str) -> Result<String, ClientError> {
+    let catalog = client.get_catalog_client().look_up_database(name).await?;
+    let server = (catalog.get_database(name)).and_then(|database| database.server.as_ref());
+    Ok(server
+        .map_or(DEFAULT_POOL, |server| &server.pool)
+        .to_owned())
 }
 
 impl PrimarySettings {

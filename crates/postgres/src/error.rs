@@ -196,6 +196,19 @@ pub enum PostgresError {
         timeline: TimelineId,
         tenant: TenantId,
     },
+    #[error(
+        "the server belongs to {owner}, whose slot {slot} it has: check its address; if it is a copy, or a fenced primary that becomes a separate database, drop that slot first"
+    )]
+    OtherSlot { owner: String, slot: String },
+    #[error(
+        "the data directory belongs to another database, with timeline {actual}, and not to that of timeline {timeline}: check the server's address, or the base backup that it is from"
+    )]
+    OtherLineage {
+        timeline: TimelineId,
+        actual: TimelineId,
+    },
+    #[error("the data directory's file walbroker_timelines must list timeline ids, but has {0:?}")]
+    InvalidTimelineList(String),
     #[error("{} has no valid line START WAL LOCATION", .0.display())]
     InvalidBackupLabel(PathBuf),
     #[error("{} is no backup manifest with a range of WAL", .0.display())]

@@ -11,13 +11,13 @@ use walbroker_proto::Identity;
 
 use crate::ancestry::Ancestry;
 use crate::connection::Connection;
+use crate::conninfo::is_gateway_conninfo;
 use crate::lineage::{Lineage, require_newest};
 use crate::link_owner::plan_tombstone;
 use crate::names::{SlotName, parse_lsn};
 use crate::promotion::{Successor, has_seal_promise};
 use crate::replication::SlotState;
 use crate::requirements::check_requirements;
-use crate::sender::USER_SUFFIX;
 use crate::server::Server;
 use crate::setup::require_administrator;
 use crate::slots::SlotManager;
@@ -190,6 +190,10 @@ async fn check_standby(
     timeout: Duration,
 ) -> Result<(), PostgresError> {
     require_newest(client, spec.id).await?;
+    (Server::connect(standby)
+        .await?
+        .check_ownership(client, spec.id))
+    .await?;
     compare_standby_wal(client, standby, session, spec, timeout).await?;
     // The slots of an earlier or overlapping attempt are among the two.
     let slot_condition = format!(
@@ -201,10 +205,10 @@ async fn check_standby(
         "extract(epoch FROM current_setting('recovery_min_apply_delay')::interval) <= {}",
         timeout.as_secs()
     );
-    let source_condition = format!(
-        "count(*) > 0 FROM pg_settings WHERE name = 'restore_command' AND setting <> '' \
-         OR name = 'primary_conninfo' AND setting LIKE '%{USER_SUFFIX}%'"
-    );
+    // Unlike `SHOW`, this view hides a setting that the role may not read.
+    let query = "SELECT setting FROM pg_settings WHERE name = 'primary_conninfo'";
+    let has_gateway = is_gateway_conninfo(&session.query_row(query).await?.concat());
+    let source_condition = format!("{has_gateway} OR current_setting('restore_command') <> ''");
     for (condition, requirement) in [
         (
             "has_function_privilege('pg_promote(boolean, integer)', 'EXECUTE')",

@@ -16,6 +16,7 @@ use crate::connection::{Connection, MessageReader, MessageWriter};
 use crate::digests::WalDigests;
 use crate::lineage::Lineage;
 use crate::names::SlotName;
+use crate::ownership::RecordedTimelines;
 use crate::replication::{SlotState, SlotUse};
 use crate::reports::{IngestionHandle, IngestionReporter};
 use crate::requirements::{check_requirements, monitor_requirements, require_module};
@@ -260,13 +261,21 @@ impl Ingester {
     /// with the bytes already received from that LSN on.
     async fn start_stream(
         &mut self,
-        connection: Connection,
+        mut connection: Connection,
         end_lsn: Lsn,
         slot_use: SlotUse,
     ) -> Result<(Connection, Bytes), PostgresError> {
         let timeline = self.timeline;
+        // A standby's WAL sender would hide the lack of a primary, and its shutdown writes no checkpoint.
+        connection.require_primary().await?;
         let mut server = Server::from_connection(connection).await?;
         server.source.check_timeline(timeline)?;
+        // Two overlapping `init` commands can each give the server a slot.
+        if let Some(recorded) = RecordedTimelines::query_server(&mut server.connection).await? {
+            recorded
+                .require_no_other_slot(&self.client, &mut server.connection, Some(timeline))
+                .await?;
+        }
         server.comparison_unit_bytes = self.comparison_unit_bytes;
         if self.writer.is_none() {
             check_requirements(&mut server.connection, &self.primary).await?;
@@ -308,16 +317,19 @@ impl Ingester {
             }
             state => state,
         };
+        let spec = self.client.find_timeline(timeline).await?;
         // A primary that was restored from a disk snapshot keeps its identity. Its slot is from that
         // snapshot too, and only confirmations move it, so any divergence lies above `restart_lsn`.
         let (start_lsn, removable_lsn) = match state {
             SlotState::Missing => return Err(PostgresError::MissingSlot(timeline)),
             SlotState::Reserved(restart_lsn) if restart_lsn <= end_lsn => (restart_lsn, end_lsn),
             // No confirmation from this timeline has moved the slot, so only the WAL is evidence.
-            _ => (Lsn(end_lsn.0.saturating_sub(1)), Lsn(0)),
+            _ => (
+                server.find_evidence(&self.client, &spec, end_lsn).await?,
+                Lsn(0),
+            ),
         };
         // The server may lack every byte to compare, as after `pg_resetwal`.
-        let spec = self.client.find_timeline(timeline).await?;
         if end_lsn > spec.start_lsn && spec.segment_size.round_down(end_lsn) == end_lsn {
             server
                 .verify_continuation(&self.client, &spec, end_lsn, end_lsn)

@@ -50,6 +50,13 @@ pub async fn initialize_database(
                     let spec = client.find_timeline(timeline).await?;
                     continue_lineage(client, primary, settings, name, spec).await?
                 }
+                // The slot may be that of an overlapping command with this name.
+                Err(error @ PostgresError::OtherSlot { .. }) => {
+                    match reference.find_current_timeline(client).await {
+                        Ok(spec) => continue_lineage(client, primary, settings, name, spec).await?,
+                        Err(_) => return Err(error),
+                    }
+                }
                 result => result?,
             }
         }
@@ -115,6 +122,14 @@ async fn continue_lineage(
             .await?;
         if database.is_none() && slot == SlotState::Missing {
             return Err(PostgresError::AlreadyInitialized(spec.id));
+        }
+        let recorded = server.require_no_other_slot(client, Some(spec.id)).await?;
+        // An `init` that was interrupted before it created the slot has left a copy's list unchanged.
+        if let Err(error) = recorded.check_lineage(spec.id)
+            && (catalog.get_link(spec.id).is_some()
+                || client.get_reader().get_commit_lsn(spec.id).await? > spec.start_lsn)
+        {
+            return Err(error);
         }
         let needs_standby_name = needs_standby_name(&mut server.connection, primary).await?;
         successor.adopt_timeline(&mut server, &spec).await?;

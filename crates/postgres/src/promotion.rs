@@ -169,6 +169,7 @@ impl Successor<'_> {
                 "it is a primary on the old PostgreSQL timeline; if it crashed during its promotion, restart it with standby.signal",
             ));
         }
+        server.check_ownership(self.client, timeline).await?;
         let entry = look_up_timeline(self.client, timeline).await?;
         let was_unknown = matches!(entry, Entry::Unknown);
         let mut result = self.try_link_server(&mut server, timeline, entry).await;
@@ -346,15 +347,12 @@ impl Successor<'_> {
             return Err(PostgresError::NumberInUse(spec.id));
         }
         let verification = async {
-            // The comparison skips a complete segment that the server has removed. Without a slot,
-            // nothing else shows that this server wrote it.
-            if !has_slot && end_lsn > spec.start_lsn {
-                let lsn = spec.segment_size.round_down(Lsn(end_lsn.0 - 1));
-                server.require_wal(lsn).await?;
+            if has_slot {
+                return (server.verify_last_segment(self.client, spec.id, end_lsn)).await;
             }
-            server
-                .verify_last_segment(self.client, spec.id, end_lsn)
-                .await
+            // Ingestion trusts the slot that follows, so this comparison is the only one.
+            let start_lsn = server.find_evidence(self.client, spec, end_lsn).await?;
+            (server.verify_range(self.client, spec.id, start_lsn..end_lsn, Lsn(0))).await
         };
         match verification.await {
             Err(PostgresError::Diverged(_)) if !self.is_named => {

@@ -95,6 +95,13 @@ impl Connection {
         Ok(self.show_setting("in_hot_standby").await? == "on")
     }
 
+    pub(crate) async fn require_primary(&mut self) -> Result<(), PostgresError> {
+        if self.is_in_recovery().await? {
+            return Err(PostgresError::InRecovery);
+        }
+        Ok(())
+    }
+
     pub(crate) async fn read_slot(&mut self, slot: SlotName) -> Result<SlotState, PostgresError> {
         let command = format!("READ_REPLICATION_SLOT {slot}");
         match &self.query_row(&command).await?[..] {

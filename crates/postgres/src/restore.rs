@@ -17,6 +17,7 @@ use crate::history_digests::format_segment_digests;
 use crate::initial_history::format_initial_history_name;
 use crate::lineage::{Entry, Lineage, find_confirmed_entry, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
+use crate::ownership::RecordedTimelines;
 use crate::promotion::{has_seal_promise, poll_seal_promise};
 use crate::records::{
     build_segment_header, find_divergence, has_page_address, has_switch_record, has_valid_record,
@@ -461,7 +462,7 @@ async fn read_committed(
     Ok(reader.read_range(spec.id, range.start..end_lsn).await?)
 }
 
-/// Fails if `directory` is the data directory of another database system than that of `timeline`.
+/// Fails if `directory` is the data directory of another database than that of `timeline`.
 /// PostgreSQL would take that timeline's files for the end of its own log.
 pub(crate) fn check_data_directory(
     directory: &Path,
@@ -479,7 +480,8 @@ pub(crate) fn check_data_directory(
         system_id: u64::from_ne_bytes(*first_field),
         ..timeline.into()
     }
-    .check_timeline(timeline)
+    .check_timeline(timeline)?;
+    RecordedTimelines::read_from(directory)?.check_lineage(timeline)
 }
 
 pub(crate) fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, PostgresError> {

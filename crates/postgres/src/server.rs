@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
+use walbroker_client::internal::is_transaction_end;
 use walbroker_core::{Lsn, SegmentSize, TimelineId};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -13,7 +14,9 @@ use crate::connection::Connection;
 use crate::digests::{CHUNK_BYTES, WalDigests};
 use crate::history::History;
 use crate::names::SlotName;
-use crate::records::{find_timestamped_segment, has_broken_link};
+use crate::records::{
+    find_timestamped_segment, has_broken_link, has_matching_record, is_checkpoint,
+};
 use crate::replication::{SlotState, SlotUse};
 use crate::{PostgresError, PrimarySettings, WalSource};
 
@@ -145,10 +148,51 @@ impl Server {
         end_lsn: Lsn,
     ) -> Result<(), PostgresError> {
         let range = Lsn(end_lsn.0.saturating_sub(1))..end_lsn;
-        let digests = &mut WalDigests::default();
-        self.verify_wal(client, timeline, digests, range, end_lsn, SlotUse::Skip)
+        self.verify_range(client, timeline, range, end_lsn).await
+    }
+
+    /// Like [`Self::verify_wal`], but the connection is then ready for another command.
+    pub(crate) async fn verify_range(
+        &mut self,
+        client: &Client,
+        timeline: TimelineId,
+        range: Range<Lsn>,
+        removable_lsn: Lsn,
+    ) -> Result<(), PostgresError> {
+        let (digests, slot_use) = (&mut WalDigests::default(), SlotUse::Skip);
+        self.verify_wal(client, timeline, digests, range, removable_lsn, slot_use)
             .await?;
         self.connection.end_copy().await
+    }
+
+    /// Returns the segment boundary from which a comparison up to `end_lsn` proves that the server has the
+    /// history of `spec`, if no slot does.
+    ///
+    /// Diverged servers can write equal segments, but no equal timestamps. So the range includes the end of
+    /// the last transaction. If the server has removed that, it is all remaining WAL, with a checkpoint.
+    pub(crate) async fn find_evidence(
+        &mut self,
+        client: &Client,
+        spec: &TimelineSpec,
+        end_lsn: Lsn,
+    ) -> Result<Lsn, PostgresError> {
+        let (mut start_lsn, mut has_checkpoint) = (end_lsn, false);
+        while start_lsn > spec.start_lsn {
+            let header_lsn = spec.segment_size.round_down(Lsn(start_lsn.0 - 1));
+            match self.require_wal(header_lsn).await {
+                Err(PostgresError::WalRemoved(_)) if has_checkpoint => break,
+                result => result?,
+            }
+            start_lsn = header_lsn;
+            let visit_record = |kind| {
+                has_checkpoint |= is_checkpoint(kind);
+                is_transaction_end(kind)
+            };
+            if has_matching_record(client, spec, header_lsn..end_lsn, visit_record).await? {
+                break;
+            }
+        }
+        Ok(start_lsn)
     }
 
     /// Verifies that the server's WAL equals `timeline` from the segment of `range.start` up to

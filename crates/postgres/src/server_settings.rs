@@ -5,8 +5,8 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::PostgresError;
+use crate::conninfo::is_gateway_conninfo;
 use crate::restore::write_temporary_file;
-use crate::sender::USER_SUFFIX;
 
 /// Starts the path of each cached result. A restart removes such files.
 const CACHE_PREFIX: &str = "base/pgsql_tmp/pgsql_tmp_walbroker_";
@@ -37,7 +37,7 @@ pub fn require_no_streaming(data_directory: &Path, is_at_end: bool) -> Result<()
     let name = "primary_conninfo";
     let value = read_setting(data_directory, name).ok_or(PostgresError::UnreadableSetting(name))?;
     // A reload can replace a gateway with the primary, so that result is not cached.
-    if value.contains(USER_SUFFIX) {
+    if is_gateway_conninfo(&value) {
         return Ok(());
     }
     if !value.is_empty() {

@@ -18,7 +18,7 @@ use crate::promotion::{Successor, find_predecessor, read_seal_promise};
 use crate::replication::SlotState;
 use crate::requirements::{needs_standby_name, set_standby_name};
 use crate::server::Server;
-use crate::slots::{DEFAULT_DATABASE, SlotManager};
+use crate::slots::SlotManager;
 use crate::{PostgresError, PrimarySettings};
 
 /// How to create a primary's timeline.
@@ -58,9 +58,7 @@ pub async fn create_timeline(
 pub(crate) async fn connect_to_primary(primary: &PrimarySettings) -> Result<Server, PostgresError> {
     // The end of recovery changes the server's timeline, so it must precede the identification.
     let mut connection = Connection::open_replication(primary).await?;
-    if connection.is_in_recovery().await? {
-        return Err(PostgresError::InRecovery);
-    }
+    connection.require_primary().await?;
     let server = Server::from_connection(connection).await?;
     match server.source.postgres_timeline {
         ..=MAX_POSTGRES_TIMELINE => Ok(server),
@@ -111,10 +109,9 @@ pub(crate) async fn prepare_timeline(
     }
     if !settings.independent {
         require_no_timeline(client, &mut server, settings.tenant, name).await?;
-    } else if name.is_some() {
-        require_no_stream(primary).await?;
     }
     let needs_standby_name = needs_standby_name(&mut server.connection, primary).await?;
+    server.require_no_other_slot(client, None).await?;
     let timeline = server.source.generate_timeline_id();
     // A permanent slot without a timeline would fill the primary's disk after an interruption.
     let temporary_slot = server.connection.create_temporary_slot().await?;
@@ -182,23 +179,6 @@ pub(crate) async fn prepare_timeline(
         return Err(PostgresError::StandbyNamePending { timeline, cause });
     }
     Ok(spec)
-}
-
-/// Fails if some process streams the server's WAL. The server's commits would wait for only one of two
-/// timelines, and the gateways keep ingesting the first. A role that may only replicate cannot ask.
-async fn require_no_stream(primary: &PrimarySettings) -> Result<(), PostgresError> {
-    let query = "SELECT right(slot_name, 32) FROM pg_replication_slots \
-                 WHERE active AND slot_name ~ '^walbroker_[0-9a-f]{32}$' LIMIT 1";
-    let row = async {
-        Connection::open_session(primary, DEFAULT_DATABASE)
-            .await?
-            .query_row(query)
-            .await
-    };
-    match row.await.map(|row| row.concat().parse()) {
-        Ok(Ok(timeline)) => Err(PostgresError::AlreadyInitialized(timeline)),
-        _ => Ok(()),
-    }
 }
 
 /// Fails if the server may be the primary of an existing timeline, whose base backups would miss the

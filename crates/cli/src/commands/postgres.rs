@@ -12,8 +12,8 @@ use walbroker_catalog::ConsumerSpec;
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::TimelineId;
 use walbroker_postgres::{
-    DEFAULT_POOL, DatabaseReference, PostgresError, PrefetchDirectory, PrimarySettings,
-    TimelineSettings, WalFile, format_lsn, read_wal_file, require_no_streaming,
+    DatabaseReference, PostgresError, PrefetchDirectory, PrimarySettings, TimelineSettings,
+    WalFile, format_lsn, read_wal_file, require_no_streaming,
 };
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
@@ -61,9 +61,9 @@ pub(crate) struct InitArguments {
     /// The database's name, which stays the same through failovers
     #[arg(long)]
     name: Option<String>,
-    /// The gateways with this pg_pool ingest the database
-    #[arg(long, value_name = "NAME", default_value = DEFAULT_POOL, requires = "name")]
-    pool: String,
+    /// The gateways with this pg_pool ingest the database [default: its current pool, or else default]
+    #[arg(long, value_name = "NAME", requires = "name")]
+    pool: Option<String>,
     /// No gateway ingests the database, because you run `postgres ingest`
     #[arg(long, requires = "name", conflicts_with = "pool")]
     no_gateway: bool,
@@ -210,7 +210,11 @@ async fn create_timeline(arguments: InitArguments) -> anyhow::Result<()> {
     client.get_transport().require_administrator()?;
     let spec = match &name {
         Some(name) => {
-            let pool = (!no_gateway).then_some(&*pool);
+            let pool = match pool {
+                None if !no_gateway => Some(walbroker_postgres::find_pool(&client, name).await?),
+                pool => pool,
+            };
+            let pool = pool.as_deref();
             walbroker_postgres::initialize_database(&client, &primary, &timeline, name, pool, None)
                 .await?
         }

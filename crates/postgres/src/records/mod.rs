@@ -45,6 +45,9 @@ const RECORD_KIND_OFFSET: u64 = 16;
 /// `XLOG_SWITCH` and `RM_XLOG_ID`.
 const SWITCH_KIND: [u8; 2] = [0x40, 0];
 
+/// `XLOG_CHECKPOINT_SHUTDOWN` and `XLOG_CHECKPOINT_ONLINE`, of `RM_XLOG_ID`.
+const CHECKPOINT_KINDS: [[u8; 2]; 2] = [[0x00, 0], [0x10, 0]];
+
 /// A transaction's timestamp follows the record header and 2 to 13 bytes of further headers.
 const MAX_TIMESTAMP_END_OFFSET: u64 = RECORD_HEADER_BYTES + 13 + 8;
 
@@ -292,6 +295,25 @@ pub(crate) async fn has_switch_record(
         && reader
             .has_record_kind(header_lsn, |_, kind| kind == SWITCH_KIND)
             .await?)
+}
+
+/// Returns whether a record with the `xl_info` and `xl_rmid` of `kind` is a checkpoint, which holds the time
+/// in seconds.
+pub(crate) fn is_checkpoint(kind: [u8; 2]) -> bool {
+    CHECKPOINT_KINDS.contains(&kind)
+}
+
+/// Returns whether `is_match` holds for the kind of a record that starts in the segment at `range.start`,
+/// and ends within `range`.
+pub(crate) async fn has_matching_record(
+    client: &Client,
+    spec: &TimelineSpec,
+    range: Range<Lsn>,
+    mut is_match: impl FnMut([u8; 2]) -> bool,
+) -> Result<bool, PostgresError> {
+    RecordReader::new(client, spec, range.end)
+        .has_record_kind(range.start, |_, kind| is_match(kind))
+        .await
 }
 
 /// Returns the last segment boundary in `range` whose segment has the end of a transaction below

@@ -19,6 +19,7 @@ use walbroker_proto::Identity;
 use self::session::Session;
 use self::wire::{Wire, build_error};
 use crate::lineage::Lineage;
+use crate::ownership::{RecordedTimelines, SETTING_NAME};
 use crate::{DatabaseReference, PostgresError};
 
 /// A client's `user` is a database's name or timeline with this suffix. No primary has such a role,
@@ -60,13 +61,16 @@ impl WalSender {
     ) -> Result<(), PostgresError> {
         let startup = Wire::accept_connection(stream, self.client.get_transport());
         let startup = tokio::time::timeout(STARTUP_TIMEOUT, startup).await;
-        let (mut wire, identity, user) = startup.map_err(std::io::Error::from)??;
+        let (mut wire, identity, parameters) = startup.map_err(std::io::Error::from)??;
         let serving = async {
             let _memory = self.admit_identity(identity)?;
             let lineage = Lineage::with_pins(self.pins.clone());
             let mut session = Session::new(&self.client, &mut wire, lineage);
+            // The module sends this option.
+            let option = (parameters.options).strip_prefix(&format!("--{SETTING_NAME}="));
+            let recorded = RecordedTimelines::parse(option.unwrap_or_default())?;
             session
-                .select_database(identity, &parse_user(&user)?)
+                .select_database(identity, &parse_user(&parameters.user)?, &recorded)
                 .await?;
             session.run_commands().await
         };

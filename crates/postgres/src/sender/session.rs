@@ -17,6 +17,7 @@ use super::commands::Command;
 use super::wal_stream::{StreamItem, TimelineSwitch, WalStream, refresh_lineage};
 use super::wire::{CLIENT_TIMEOUT, Receiver, Sender, Wire, build_error};
 use crate::lineage::Lineage;
+use crate::ownership::RecordedTimelines;
 use crate::replication::get_postgres_time;
 use crate::{DatabaseReference, PostgresError, format_lsn};
 
@@ -50,13 +51,16 @@ impl<'a> Session<'a> {
         &mut self,
         identity: Identity,
         database: &DatabaseReference,
+        recorded: &RecordedTimelines,
     ) -> Result<(), PostgresError> {
         let lookup = async {
             let timeline = database.find_timeline(self.client).await?;
             self.lineage.load_member(self.client, timeline).await
         };
         match lookup.await {
-            Ok(Some(spec)) if spec.is_postgres() && identity.can_see_tenant(spec.tenant) => {}
+            Ok(Some(spec)) if spec.is_postgres() && identity.can_see_tenant(spec.tenant) => {
+                recorded.check_lineage(spec.id)?
+            }
             Ok(_) | Err(ClientError::Catalog(CatalogError::UnknownDatabase(_))) => {
                 return Err(build_error(
                     "3D000",

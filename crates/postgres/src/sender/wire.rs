@@ -120,17 +120,23 @@ impl Sender {
     }
 }
 
+/// The values of a startup message. An absent one is empty.
+pub(super) struct Parameters {
+    pub(super) user: String,
+    pub(super) options: String,
+}
+
 pub(super) struct Wire {
     pub(super) receiver: Receiver,
     pub(super) sender: Sender,
 }
 
 impl Wire {
-    /// Reads up to the startup message, and returns the client's identity and its `user` parameter.
+    /// Reads up to the startup message, and returns the client's identity and its parameters.
     pub(super) async fn accept_connection(
         stream: TcpStream,
         transport: &Transport,
-    ) -> Result<(Self, Identity, String), PostgresError> {
+    ) -> Result<(Self, Identity, Parameters), PostgresError> {
         stream.set_nodelay(true)?;
         let has_credentials = transport.get_own_identity() != Identity::Unrestricted;
         let mut plaintext = Receiver {
@@ -174,9 +180,9 @@ impl Wire {
                 buffer: BytesMut::new(),
             },
         };
-        let user = wire.read_startup().await;
-        match identity.and_then(|identity| Ok((identity, user?))) {
-            Ok((identity, user)) => Ok((wire, identity, user)),
+        let parameters = wire.read_startup().await;
+        match identity.and_then(|identity| Ok((identity, parameters?))) {
+            Ok((identity, parameters)) => Ok((wire, identity, parameters)),
             Err(error) => {
                 wire.sender.send_fatal_error(&error).await;
                 Err(error)
@@ -184,7 +190,7 @@ impl Wire {
         }
     }
 
-    async fn read_startup(&mut self) -> Result<String, PostgresError> {
+    async fn read_startup(&mut self) -> Result<Parameters, PostgresError> {
         let PgWireFrontendMessage::Startup(mut startup) = self.receiver.read_message().await?
         else {
             return Err(build_protocol_error("a startup message"));
@@ -202,7 +208,11 @@ impl Wire {
             let message = "a gateway accepts only physical replication connections";
             return Err(build_error("0A000", message));
         }
-        Ok(startup.parameters.remove("user").unwrap_or_default())
+        let mut take_value = |name| startup.parameters.remove(name).unwrap_or_default();
+        Ok(Parameters {
+            user: take_value("user"),
+            options: take_value("options"),
+        })
     }
 }
 

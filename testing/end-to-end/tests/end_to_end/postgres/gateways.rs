@@ -155,6 +155,9 @@ async fn only_the_gateways_of_its_pool_ingest_a_database() {
     host.cluster.start_node(gateway).await.unwrap();
     insert_rows(&primary, 1).await;
     assert_eq!(host.find_writer("shop").await, gateway);
+    host.run_init(&primary, "shop").await;
+    let entry = host.wait_for_state("shop", "streaming").await;
+    assert_eq!(entry["server"]["pool"], "east");
 
     host.cluster
         .run_command(&["postgres", "remove", "shop"])

@@ -241,12 +241,12 @@ async fn primary_that_starts_at_another_address_refuses_commits_until_it_is_adde
         let message = result.unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
-    assert_eq!(count_rows(&server).await, "0");
     let address = format!("host 127.0.0.1, port {}", primary.port);
     wait_for_finding(&host.cluster, "ok", "primary_stopped", &address).await;
 
     host.run_init(&server, "shop").await;
     host.wait_for_state("shop", "streaming").await;
+    assert_eq!(count_rows(&server).await, "0");
     insert_rows(&server, 1).await;
     wait_until("status has no finding", async || {
         host.cluster.run_json_command(&["status"]).await["findings"] == serde_json::json!([])

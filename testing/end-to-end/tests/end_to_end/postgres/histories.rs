@@ -5,7 +5,7 @@ use walbroker_local_cluster::Signal;
 use walbroker_postgres::format_lsn;
 
 use super::fixture::*;
-use super::operations::query_lsn;
+use super::operations::{query_lsn, restart_with_settings, wait_for_rows};
 use super::promotions::count_rows;
 use crate::support::expect_failure;
 
@@ -120,4 +120,40 @@ async fn init_links_a_recovery_that_has_read_many_switched_segments_ahead() {
     fixture.attach_primary(server, &timeline).await;
     fixture.insert_rows(1).await;
     assert_eq!(count_rows(&fixture.primary).await, "2");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn former_primary_rejoins_although_its_shutdown_has_removed_wal() {
+    let mut fixture = Fixture::start().await;
+    restart_with_settings(&mut fixture.primary, "wal_log_hints = on").await;
+    let mut standby = fixture.start_standby("standby", "").await;
+    fixture.insert_rows(100_000).await;
+    let timeline = fixture.run_failover(&standby).await;
+    fixture.primary.stop_server(Signal::INT).await.unwrap();
+    std::mem::swap(&mut fixture.primary, &mut standby);
+    fixture.ingest = spawn_ingest(&fixture.cluster, &fixture.primary, &timeline);
+    fixture.insert_rows(1).await;
+    fixture.primary.run_query("CHECKPOINT").await.unwrap();
+
+    let source_flag = format!("--source-server=port={}", fixture.primary.port);
+    let run_rewind = async |flags: &[&str]| {
+        let mut command = standby.build_command("pg_rewind");
+        command.args(["--no-sync", &source_flag, "--target-pgdata=primary"]);
+        read_output(command.args(flags)).await
+    };
+    let error = run_rewind(&[]).await.unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("could not find previous WAL record"),
+        "{error}"
+    );
+    let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
+    let setting = format!("restore_command = {command}");
+    standby.append_settings(&setting).unwrap();
+    run_rewind(&["--restore-target-wal"]).await.unwrap();
+    standby.write_file("primary/standby.signal", b"").unwrap();
+    standby.start_server().await.unwrap();
+    wait_for_rows(&mut standby, 100_001).await;
 }

@@ -81,7 +81,10 @@ async fn forward_until(listener: TcpListener, port: u16, last_command: &str) {
 async fn interrupted_init_leaves_no_slot_and_names_its_timeline() {
     let mut fixture = Fixture::start().await;
     let mut backup = fixture.create_backup("recovery.signal").await;
-    let expected_slots = list_slots(&fixture.primary).await;
+    let port = fixture.cluster.allocate_address().unwrap().port();
+    let copy = fixture.primary.create_backup("copy", port, "stream").await;
+    let mut copy = copy.unwrap();
+    copy.start_server().await.unwrap();
     for (last_command, expected_message) in [
         ("CREATE_REPLICATION_SLOT", "connection to PostgreSQL failed"),
         ("DROP_REPLICATION_SLOT", "walbroker timeline delete"),
@@ -95,9 +98,9 @@ async fn interrupted_init_leaves_no_slot_and_names_its_timeline() {
             .env("PGPASSWORD", PASSWORD);
         tokio::join!(
             expect_failure(command, expected_message),
-            forward_until(listener, fixture.primary.port, last_command)
+            forward_until(listener, copy.port, last_command)
         );
-        assert_eq!(list_slots(&fixture.primary).await, expected_slots);
+        assert_eq!(list_slots(&copy).await, "");
     }
 
     // The empty timeline is no candidate for a later link.
@@ -133,6 +136,9 @@ async fn expect_refusal_of_copy(mut fixture: Fixture) {
         "already has timeline",
     )
     .await;
+    let command = fixture.build_init_command(&copy, &["--independent"]);
+    expect_failure(command, "drop that slot").await;
+    drop_slot(&copy, &list_slots(&copy).await).await;
     let timeline = fixture.run_init(&copy, &["--independent"]).await;
     assert_ne!(timeline, fixture.spec.id.to_string());
     fixture.attach_primary(copy, &timeline).await;

@@ -22,6 +22,7 @@ mod module;
 mod names;
 mod operations;
 mod overlaps;
+mod ownership;
 mod patroni;
 mod prefetch;
 mod promotions;

@@ -4,16 +4,20 @@ use std::io::{Seek, Write};
 use std::process::{Output, Stdio};
 use std::time::Duration;
 
+use rustix::process::{Pid, kill_process};
 use tokio::process::Child;
 use walbroker_harness::postgres::{LocalPostgres, read_output};
 use walbroker_local_cluster::Signal;
 
 use super::fixture::*;
+use super::host::Host;
 use super::operations::*;
 use super::promotions::{count_rows, recover_rows};
 use crate::support::{TIMEOUT, wait_until};
 
 const INSERT: &str = "INSERT INTO transfers VALUES (0, 0, 0)";
+
+const CREATE_TABLE: &str = "CREATE TABLE refused ()";
 
 const WAITING_COMMITS: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
 
@@ -46,7 +50,8 @@ async fn start_without_ingest() -> (Fixture, LocalPostgres) {
 /// Lets later commits of `server` reach PostgreSQL's own wait, which none does before the first stream.
 async fn commit_through_temporary_ingest(fixture: &Fixture, server: &LocalPostgres) {
     let mut ingest = spawn_ingest(&fixture.cluster, server, &fixture.spec.id.to_string());
-    server.run_query("CREATE TABLE marker ()").await.unwrap();
+    let sql = "CREATE TABLE marker (); DROP TABLE marker";
+    server.run_query(sql).await.unwrap();
     ingest.kill_process().unwrap();
     wait_until("the WAL sender has exited", async || {
         let sql = "SELECT count(*) FROM pg_stat_replication";
@@ -153,8 +158,10 @@ async fn refusal_before_the_first_stream_says_whether_the_transaction_remains_pr
     let completions = ["COMMIT PREPARED 'first'", "ROLLBACK PREPARED 'second'"];
     for (statements, expected_hint) in [
         (&[INSERT][..], "is rolled back"),
+        // Unlike an insertion, this statement is refused only at its commit.
+        (&[CREATE_TABLE], "is rolled back"),
         (
-            &["BEGIN", INSERT, "PREPARE TRANSACTION 'third'"],
+            &["BEGIN", CREATE_TABLE, "PREPARE TRANSACTION 'third'"],
             "is rolled back",
         ),
         (&completions[..1], "remains prepared"),
@@ -162,12 +169,14 @@ async fn refusal_before_the_first_stream_says_whether_the_transaction_remains_pr
     ] {
         expect_client_error(spawn_client(primary, statements), expected_hint).await;
     }
-    let sql = "SELECT gid FROM pg_prepared_xacts ORDER BY gid";
-    assert_eq!(primary.run_query(sql).await.unwrap(), "first\nsecond");
-    assert_eq!(count_rows(primary).await, "0");
 
     reload_settings(primary, "walbroker.first_stream_timeout = '1h'").await;
     fixture.restart_ingest();
+    let primary = &fixture.primary;
+    let sql = "SELECT gid FROM pg_prepared_xacts ORDER BY gid";
+    assert_eq!(primary.run_query(sql).await.unwrap(), "first\nsecond");
+    assert_eq!(count_rows(primary).await, "0");
+    primary.run_query(CREATE_TABLE).await.unwrap();
     for statement in completions {
         fixture.primary.run_query(statement).await.unwrap();
     }
@@ -205,7 +214,9 @@ async fn first_stream_timeout_pauses_for_a_limited_time_while_walbroker_is_conne
         start_time.elapsed().as_secs() < 30,
         "the pause has outlasted the connection"
     );
-    assert_eq!(count_rows(primary).await, "0");
+    reload_settings(primary, "walbroker.first_stream_timeout = '1h'").await;
+    fixture.restart_ingest();
+    assert_eq!(count_rows(&fixture.primary).await, "0");
 }
 
 #[tokio::test]
@@ -280,9 +291,8 @@ async fn terminated_commit_has_no_result_and_blocks_no_shutdown() {
     let primary = &mut fixture.primary;
     let mut clients = spawn_waiting_clients(primary).await;
     signal_waiting_commits(primary, "pg_terminate_backend").await;
-    wait_for_waiting_commits(primary, 0).await;
     clients.push(spawn_client(primary, &["CALL insert_twice()"]));
-    wait_for_waiting_commits(primary, 1).await;
+    wait_for_waiting_commits(primary, clients.len()).await;
     primary.stop_server(Signal::INT).await.unwrap();
     for client in clients {
         let output = expect_client_error(client, "connection to server was lost").await;
@@ -400,8 +410,10 @@ async fn reads_and_maintenance_need_no_ingest() {
     read_output(command.args(["--single", "postgres"]).stdin(input))
         .await
         .unwrap();
+    primary.append_settings("synchronous_commit = on").unwrap();
     primary.start_server().await.unwrap();
-    assert_eq!(count_rows(primary).await, "1001");
+    fixture.restart_ingest();
+    assert_eq!(count_rows(&fixture.primary).await, "1001");
 }
 
 #[tokio::test]
@@ -493,4 +505,108 @@ async fn module_cannot_be_loaded_into_one_session() {
     let path = fixture.primary.load_module().unwrap();
     let client = spawn_client(&fixture.primary, &[&format!("LOAD '{}'", path.display())]);
     expect_client_error(client, "shared_preload_libraries").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn terminated_commit_stays_invisible_until_a_quorum_has_it() {
+    let (mut fixture, backup) = start_without_ingest().await;
+    let clients = spawn_waiting_clients(&mut fixture.primary).await;
+    signal_waiting_commits(&fixture.primary, "pg_terminate_backend").await;
+    for client in clients {
+        expect_client_error(client, "connection to server was lost").await;
+    }
+    expect_waiting_commits(&fixture.primary, 4).await;
+
+    fixture.restart_ingest();
+    let condition = "count(*) = 1 FROM pg_stat_activity WHERE backend_type = 'client backend'";
+    fixture.primary.wait_for_condition(condition).await.unwrap();
+    assert_eq!(count_rows(&fixture.primary).await, "2");
+    assert_eq!(recover_rows(backup, "").await, "2");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn restarted_primary_shows_no_transaction_until_a_quorum_has_it() {
+    let (mut fixture, backup) = start_without_ingest().await;
+    // `None` is the crash of one backend, after which the postmaster restarts all others.
+    for signal in [Some(Signal::INT), Some(Signal::QUIT), None] {
+        let primary = &mut fixture.primary;
+        let client = spawn_client(primary, &[INSERT]);
+        wait_for_waiting_commits(primary, 1).await;
+        reload_settings(primary, "walbroker.first_stream_timeout = 1").await;
+        let sql = format!("SELECT pid {WAITING_COMMITS}");
+        let pid = primary.run_query(&sql).await.unwrap().parse().unwrap();
+        if let Some(signal) = signal {
+            primary.stop_server(signal).await.unwrap();
+            primary.start_server().await.unwrap();
+        } else {
+            kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+            wait_for_log_message(primary, "reinitializing").await;
+        }
+        expect_client_error(client, "connection to server was lost").await;
+        wait_for_waiting_commits(primary, 0).await;
+        for sql in [
+            "SELECT count(*) FROM transfers",
+            "COPY transfers TO STDOUT",
+            "SELECT relname FROM pg_class",
+            "TABLE pg_prepared_xacts",
+            "SELECT pg_xact_status('3')",
+        ] {
+            expect_client_error(spawn_client(primary, &[sql]), "cannot read").await;
+        }
+        reload_settings(primary, "walbroker.first_stream_timeout = '1h'").await;
+        commit_through_temporary_ingest(&fixture, &fixture.primary).await;
+    }
+    assert_eq!(count_rows(&fixture.primary).await, "3");
+    assert_eq!(recover_rows(backup, "").await, "3");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn commit_of_nextval_waits_although_an_earlier_record_covers_its_value() {
+    let mut fixture = Fixture::start().await;
+    let mut backup = fixture.create_backup("recovery.signal").await;
+    let sql = "CREATE SEQUENCE numbers";
+    fixture.primary.run_query(sql).await.unwrap();
+    fixture.ingest.kill_process().unwrap();
+    let (primary, next_value) = (&mut fixture.primary, "SELECT nextval('numbers')");
+    let sql = format!("BEGIN; {next_value}; ROLLBACK");
+    primary.run_query(&sql).await.unwrap();
+    let block = "DO $$ DECLARE value int := nextval('numbers'); BEGIN END $$";
+    let clients = [next_value, block].map(|sql| spawn_client(primary, &[sql]));
+    wait_for_waiting_commits(primary, clients.len()).await;
+    expect_waiting_commits(primary, clients.len()).await;
+
+    fixture.restart_ingest();
+    for client in clients {
+        assert!(wait_for_output(client).await.status.success());
+    }
+    fixture.destroy_primary().await;
+    complete_recovery(&mut backup).await;
+    let sql = "SELECT last_value >= 3 FROM numbers";
+    assert_eq!(backup.run_query(sql).await.unwrap(), "t");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn commit_waits_after_a_restart_has_dropped_the_module() {
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    restart_with_settings(&mut primary, "shared_preload_libraries = ''").await;
+    let _client = spawn_client(&primary, &["INSERT INTO transfers DEFAULT VALUES"]);
+    wait_for_waiting_commits(&mut primary, 1).await;
+    expect_waiting_commits(&primary, 1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn temporary_table_blocks_no_shutdown_without_ingest() {
+    let mut fixture = Fixture::start().await;
+    let statements = ["CREATE TEMPORARY TABLE scratch ()", "SELECT pg_sleep(600)"];
+    let _client = spawn_client(&fixture.primary, &statements);
+    let condition = "count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    fixture.primary.wait_for_condition(condition).await.unwrap();
+    fixture.ingest.kill_process().unwrap();
+    fixture.primary.stop_server(Signal::INT).await.unwrap();
 }

@@ -32,7 +32,7 @@ async fn init_is_repeatable_and_refuses_another_server_or_name() {
     let blog = host.create_database("blog").await;
     insert_rows(&blog, 1000).await;
     for (server, flags, expected) in [
-        (&blog, &["--name=shop"][..], "has diverged"),
+        (&blog, &["--name=shop"][..], "belongs to the database blog"),
         (&shop, &["--name=news"], "belongs to the database shop"),
         (
             &shop,
@@ -200,4 +200,26 @@ async fn recorded_backup_keeps_its_wal_until_it_is_released() {
         expire_log().await > held_lsn
     })
     .await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_keeps_the_role_of_the_gateways() {
+    let mut host = Host::start().await;
+    let primary = host.create_database("shop").await;
+    let sql = "CREATE ROLE replicator LOGIN REPLICATION PASSWORD 'another password'";
+    primary.run_query(sql).await.unwrap();
+    let path = host.gateways.password_directory.join("shop");
+    fs::write(&path, "another password").unwrap();
+    let arguments = ["init", "--name=shop", "--pg-user=replicator"];
+    let mut command = host.build_server_command(&primary, &arguments);
+    read_output(command.arg("--pg-password-file").arg(path))
+        .await
+        .unwrap();
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    host.run_failover(&standby, "shop").await;
+    let entry = host.wait_for_state("shop", "streaming").await;
+    assert_eq!(entry["server"]["user"], "replicator");
+    insert_rows(&standby, 1).await;
 }

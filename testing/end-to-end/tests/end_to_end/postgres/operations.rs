@@ -31,6 +31,11 @@ pub(super) async fn list_slots(server: &LocalPostgres) -> String {
     server.run_query(sql).await.unwrap()
 }
 
+pub(super) async fn drop_slot(server: &LocalPostgres, slot: &str) {
+    let sql = format!("SELECT pg_drop_replication_slot('{slot}')");
+    server.run_query(&sql).await.unwrap();
+}
+
 pub(super) async fn wait_for_rows(server: &mut LocalPostgres, row_count: u32) {
     let condition = format!("count(*) = {row_count} FROM transfers");
     server.wait_for_condition(&condition).await.unwrap();

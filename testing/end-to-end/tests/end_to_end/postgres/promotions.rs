@@ -199,6 +199,9 @@ async fn server_without_every_commit_is_linked_only_on_request() {
     fixture.insert_rows(100).await;
 
     enable_synchronous_ingest(&mut clone).await;
+    let port = fixture.cluster.allocate_address().unwrap().port();
+    let mut copy = clone.create_backup("copy", port, "stream").await.unwrap();
+    copy.start_server().await.unwrap();
     let build_init_command = |flags: &[&str]| {
         build_primary_command(
             &fixture.cluster,
@@ -221,9 +224,9 @@ async fn server_without_every_commit_is_linked_only_on_request() {
         "has confirmed WAL up to",
     )
     .await;
-    read_output(&mut build_init_command(&["--independent", "--tenant=7"]))
-        .await
-        .unwrap();
+    fixture
+        .run_init(&copy, &["--independent", "--tenant=7"])
+        .await;
     // None of that has sealed the primary's timeline.
     fixture.insert_rows(100).await;
 

@@ -1,0 +1,68 @@
+//! Records in the data directory which timelines its WAL belongs to.
+//!
+//! Copies of one template share their system identifier, and a base backup has no slots. It does copy this
+//! file, so walbroker can refuse the backup, or the standby, of another database.
+
+use std::cell::RefCell;
+use std::ffi::{CString, c_char};
+use std::fs::{self, File};
+use std::io::{self, Write};
+
+use crate::ffi::{self, report_message};
+use crate::old_slots::list_slots;
+
+const FILE_NAME: &str = "walbroker_timelines";
+
+thread_local! {
+    /// The result of [`show_timelines`].
+    static SHOWN_VALUE: RefCell<CString> = RefCell::default();
+}
+
+/// Returns the ids of the timelines whose slots the server has, or else had last, with commas between them.
+pub(crate) fn format_timelines() -> String {
+    let slots = list_slots();
+    let mut ids = Vec::from_iter(slots.iter().map(|slot| &*slot.timeline));
+    ids.dedup();
+    match ids[..] {
+        [] => read_file(),
+        _ => ids.join(","),
+    }
+}
+
+/// The show hook of `walbroker.timelines`.
+pub(crate) extern "C" fn show_timelines() -> *const c_char {
+    SHOWN_VALUE.set(CString::new(format_timelines()).unwrap_or_default());
+    SHOWN_VALUE.with_borrow(|value| value.as_ptr())
+}
+
+/// Must run at the start of each replication connection, and so before each base backup.
+pub(crate) unsafe fn record_timelines() {
+    if write_file().is_err() {
+        unsafe {
+            report_message(
+                ffi::WARNING,
+                c"walbroker cannot write the file walbroker_timelines in the data directory",
+                c"Check its free space and permissions, and then take a new base backup.",
+            );
+        }
+    }
+}
+
+fn read_file() -> String {
+    let content = fs::read_to_string(FILE_NAME).unwrap_or_default();
+    content.trim().to_owned()
+}
+
+fn write_file() -> io::Result<()> {
+    let timelines = format_timelines();
+    if timelines == read_file() {
+        return Ok(());
+    }
+    // A base backup skips files with this prefix.
+    let temporary_name = format!("pgsql_tmp_walbroker_{}", std::process::id());
+    let mut file = File::create(&temporary_name)?;
+    writeln!(file, "{timelines}")?;
+    file.sync_all()?;
+    fs::rename(temporary_name, FILE_NAME)?;
+    File::open(".")?.sync_all()
+}
