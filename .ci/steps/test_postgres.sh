@@ -3,8 +3,13 @@
 default_steps+=(test_postgres test_postgres_versions)
 
 test_postgres() {
-  install_debian_packages postgresql openssl patroni etcd-server python3-etcd
-  cargo test --locked --workspace --test postgres -- --ignored --skip fleet::
+  install_debian_packages postgresql openssl etcd-server python3-venv
+  # Debian's Patroni lacks the tag nostream. It runs as the server's user, who may have no access to the target directory.
+  local prefix=$TEMPORARY_DIRECTORY/patroni
+  chmod 755 "$TEMPORARY_DIRECTORY"
+  /usr/bin/python3 -m venv "$prefix"
+  "$prefix/bin/pip" install --quiet 'patroni[etcd3,psycopg2-binary]==5.0.0'
+  PATH=$prefix/bin:$PATH cargo test --locked --workspace --test postgres -- --ignored --skip fleet::
 }
 
 # Runs the tests that match the filters "${@:2}" on conda-forge's build of version $1.

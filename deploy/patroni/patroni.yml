@@ -1,6 +1,10 @@
-# One member of the database "shop". docs/postgresql.md describes the set-up.
+# One member of the database "shop", for Patroni 3.3 or later. docs/postgresql.md describes the set-up.
 scope: shop
 name: db-1
+
+tags:
+  # A standby that streams from the primary would show rows that a failover abandons.
+  nostream: true
 
 restapi:
   listen: db-1.example.com:8008
@@ -14,14 +18,16 @@ bootstrap:
     ttl: 20
     loop_wait: 2
     retry_timeout: 5
-    # `failover` makes any standby replay every committed record first.
-    maximum_lag_on_failover: 0
+    # No limit: `failover` makes any standby replay every committed record first, and the primary's LSN includes unconfirmed WAL.
+    maximum_lag_on_failover: 9223372036854775807
     # Patroni would drop walbroker's slots.
     ignore_slots:
       - type: physical
     postgresql:
       use_slots: false
       use_pg_rewind: true
+      parameters:
+        wal_retrieve_retry_interval: 1s
 
 postgresql:
   listen: db-1.example.com:5432
@@ -37,12 +43,5 @@ postgresql:
     walbroker postgres failover shop --profile /etc/walbroker/admin.toml --pg-host db-1.example.com --pg-port 5432
     --pg-password-file /etc/walbroker/password --pg-root-certificate /etc/walbroker/postgres-ca.pem
   recovery_conf:
-    # Patroni's standbys stream from the primary. This supplies the committed WAL that they have missed.
     restore_command: >-
-      walbroker postgres restore-wal shop %f %p --allow-streaming --timeout 1day --profile /etc/walbroker/admin.toml
-  callbacks:
-    # A former primary that needs no pg_rewind keeps its slot, which would retain all WAL.
-    on_start: &drop_slots >-
-      sh -c "psql -X -U postgres -p 5432 -c \"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-      WHERE pg_is_in_recovery() AND slot_name ~ '^walbroker_[0-9a-f]{32}'\""
-    on_role_change: *drop_slots
+      walbroker postgres restore-wal shop %f %p --timeout 1day --profile /etc/walbroker/admin.toml

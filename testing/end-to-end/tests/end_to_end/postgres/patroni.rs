@@ -1,4 +1,4 @@
-//! Patroni fails over with the configuration in `deploy/patroni`. It needs `patroni` and `etcd` in `/usr/bin`.
+//! Patroni fails over with the configuration in `deploy/patroni`. It needs `patroni` and `etcd` on `PATH`.
 
 use std::fs;
 use std::process::Command;
@@ -7,6 +7,7 @@ use rustix::process::{Pid, kill_process};
 use walbroker_harness::postgres::{LocalPostgres, PASSWORD};
 use walbroker_local_cluster::{ChildProcess, Signal};
 
+use super::fixture::start_primary;
 use super::host::*;
 use super::operations::list_slots;
 use crate::support::{BINARY, wait_until};
@@ -87,6 +88,17 @@ impl Member {
         .await;
     }
 
+    /// Sends SIGSTOP to the server's process that meets `condition`, once it exists.
+    async fn stop_process(&mut self, condition: &str) -> Pid {
+        let source = format!("FROM pg_stat_activity WHERE {condition}");
+        self.wait_for_condition(&format!("count(*) = 1 {source}"))
+            .await;
+        let pid = self.server.run_query(&format!("SELECT pid {source}")).await;
+        let pid = Pid::from_raw(pid.unwrap().parse().unwrap()).unwrap();
+        kill_process(pid, Signal::STOP).unwrap();
+        pid
+    }
+
     /// Ends both processes as the loss of their machine does.
     fn kill_processes(&mut self) {
         _ = self.patroni.kill_process();
@@ -113,7 +125,11 @@ fn spawn_patroni(host: &Host, server: &LocalPostgres) -> ChildProcess {
         format!("member-{}", server.port),
         host.cluster.get_directory(),
     );
-    let mut command = server.build_command("/usr/bin/patroni");
+    // The command gets another `PATH`.
+    let program = std::env::split_paths(&std::env::var_os("PATH").unwrap())
+        .map(|directory| directory.join("patroni"))
+        .find(|path| path.exists());
+    let mut command = server.build_command(program.unwrap().to_str().unwrap());
     command
         .arg(format!("{name}.yml"))
         .env("PATH", format!("{}:/usr/bin:/bin", directory.display()));
@@ -122,7 +138,7 @@ fn spawn_patroni(host: &Host, server: &LocalPostgres) -> ChildProcess {
 
 fn start_etcd(host: &mut Host) -> (ChildProcess, String) {
     let [address, peer_address] = [(); 2].map(|()| format!("127.0.0.1:{}", host.allocate_port()));
-    let mut command = Command::new("/usr/bin/etcd");
+    let mut command = Command::new("etcd");
     command.current_dir(host.cluster.get_directory()).args([
         format!("--listen-client-urls=http://{address}"),
         format!("--advertise-client-urls=http://{address}"),
@@ -142,27 +158,39 @@ async fn patroni_replaces_a_lost_primary_with_a_lagging_standby_and_switches_bac
     let mut host = Host::start_with(|settings| settings.use_tls = false).await;
     fs::copy(BINARY, host.cluster.get_directory().join("walbroker")).unwrap();
     let (_etcd, etcd_address) = start_etcd(&mut host);
-    let mut primary = host.create_database("shop").await;
+    // The crash recovery before `pg_rewind` needs `template1`, which the host's template lacks.
+    let mut primary = start_primary(&mut host.cluster, "shop", true).await;
+    host.run_init(&primary, "shop").await;
+    create_table(&primary).await;
     let standby = host.create_backup(&primary, "standby").await;
     primary.stop_server(Signal::INT).await.unwrap();
     let mut first = Member::start(&mut host, primary, &etcd_address);
     first.wait_for_condition("NOT pg_is_in_recovery()").await;
     let mut second = Member::start(&mut host, standby, &etcd_address);
-    second
-        .wait_for_condition("status = 'streaming' FROM pg_stat_wal_receiver")
-        .await;
+    second.wait_for_condition("pg_is_in_recovery()").await;
 
     // Only the log nodes get these rows.
-    let sql = "SELECT pid FROM pg_stat_replication WHERE application_name <> 'walbroker'";
-    let sender_pid =
-        Pid::from_raw(first.server.run_query(sql).await.unwrap().parse().unwrap()).unwrap();
-    kill_process(sender_pid, Signal::STOP).unwrap();
+    let startup_pid = second.stop_process("backend_type = 'startup'").await;
     insert_rows(&first.server, 20_000).await;
     second
         .wait_for_condition("count(*) = 0 FROM transfers")
         .await;
+    // Only the primary gets these, and Patroni learns their LSN.
+    let sender_pid = first.stop_process("application_name = 'walbroker'").await;
+    let mut command = first.server.build_command("psql");
+    command.arg("--command=INSERT INTO transfers SELECT FROM generate_series(1, 50000)");
+    let log_path = host.cluster.get_directory().join("psql.log");
+    let _client = ChildProcess::spawn(command, &log_path).unwrap();
+    first
+        .wait_for_condition(
+            "count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND now() - query_start > '5s'",
+        )
+        .await;
+    let sql = "SELECT count(*) FROM pg_stat_replication WHERE application_name <> 'walbroker'";
+    assert_eq!(first.server.run_query(sql).await.unwrap(), "0");
     first.kill_processes();
     _ = kill_process(sender_pid, Signal::KILL);
+    kill_process(startup_pid, Signal::CONT).unwrap();
     second
         .wait_for_condition("NOT pg_is_in_recovery() AND count(*) = 20000 FROM transfers")
         .await;
