@@ -118,6 +118,7 @@ mod tests {
             partial_start_lsn: Lsn(0),
             partial_end_lsn: Lsn(0),
             stored_lsn: Lsn(0),
+            archived_lsn: Lsn(0),
         };
         let generations = Arc::new([1, 2, 3].map(|node| (NodeId(node), Generation(1))).into());
         StateSample {

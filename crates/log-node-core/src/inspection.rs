@@ -200,24 +200,20 @@ impl LogNode {
         });
     }
 
-    /// Returns the segments that each replica has trimmed, unless it has trimmed none.
-    pub fn list_trimmed_segments(
-        &self,
-    ) -> Vec<(TimelineId, std::ops::Range<walbroker_core::SegmentIndex>)> {
+    /// Returns the LSN below which each replica has left its log to the store, unless it has freed no byte.
+    /// That of an awake replica omits the offloaded bytes, which it audits itself.
+    pub fn list_discarded_lsns(&self) -> Vec<(TimelineId, walbroker_core::Lsn)> {
         let awake = self
             .replicas
             .iter_replicas()
             .map(|replica| (replica.spec, replica.build_progress().start_lsn));
         let hibernating = self.hibernating.iter_trimmed_records().map(|record| {
             let replica = record.unpack();
-            (replica.metadata.spec, replica.get_trimmed_lsn())
+            (replica.metadata.spec, replica.stored_range.start)
         });
-        let ranges = awake.chain(hibernating).map(|(spec, trimmed_lsn)| {
-            let [start, end] =
-                [spec.start_lsn, trimmed_lsn].map(|lsn| spec.segment_size.get_index(lsn));
-            (spec.id, start..end)
-        });
-        ranges.filter(|(_, range)| !range.is_empty()).collect()
+        let lsns = awake.chain(hibernating);
+        lsns.filter_map(|(spec, lsn)| (lsn > spec.start_lsn).then_some((spec.id, lsn)))
+            .collect()
     }
 
     /// Returns how many appends the node has refused for retention, and delayed.

@@ -178,6 +178,7 @@ impl EventLoop {
         let queries = self.retention.insert(retention).queries.clone();
         let (storage, problems) = (self.storage.clone(), &self.health.problems);
         let scrubber = SegmentScrubber::new(
+            settings.fleet.id,
             self.catalog.clone(),
             settings.data_directory.clone(),
             queries,

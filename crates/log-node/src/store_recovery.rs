@@ -131,6 +131,7 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         reader: disk.store.create_reader(),
         upload_permits: Semaphore::new(MAX_PARALLEL_UPLOADS),
     };
+    uploader.convert_retained_tails(&catalog).await?;
     let mut recovery = uploader
         .recover_detached_segments(&detached, &detached_summaries)
         .await;
@@ -182,7 +183,7 @@ fn refuse_foreign_directory(cache_directory: &Path) -> anyhow::Result<()> {
 }
 
 /// Publishes the summaries of the `stored` replicas, and returns all replicas of `node` with those
-/// that its peers have published so far. Also returns the summaries of each `detached` timeline that exists.
+/// that its peers have published so far. Also returns the summaries of each `detached` timeline whose log is needed.
 async fn exchange_summaries(
     store: &RemoteStore,
     node: NodeId,
@@ -191,7 +192,8 @@ async fn exchange_summaries(
     detached: &DetachedFiles,
 ) -> anyhow::Result<(Vec<StoredReplica>, TimelineSummaries)> {
     let mut stored_replicas = list_stored_replicas(stored)?;
-    stored_replicas.retain(|replica| catalog.get_timeline(replica.spec.id).is_some());
+    // A node that has missed a deletion may have the last copy of what branches read.
+    stored_replicas.retain(|replica| catalog.find_needed_log(replica.spec.id).is_some());
     let summaries = Vec::from_iter(stored_replicas.iter().map(StoredReplica::to_summary));
     retry_transient(|| store.write_replica_summaries(node, &summaries)).await?;
     let specs = catalog
@@ -209,9 +211,12 @@ async fn exchange_summaries(
     }
     let mut detached_summaries = TimelineSummaries::new();
     for file in detached.list_files() {
-        if let Some(spec) = catalog.get_timeline(file.segments.timeline) {
+        let timeline = file.segments.timeline;
+        if let Some(spec) = catalog.get_timeline(timeline) {
             peers.extend(spec.membership.iter_peers(node));
-            detached_summaries.insert(spec.id, Vec::new());
+        }
+        if catalog.find_needed_log(timeline).is_some() {
+            detached_summaries.insert(timeline, Vec::new());
         }
     }
     let mut results = stream::iter(peers)
@@ -270,6 +275,25 @@ struct Uploader {
 }
 
 impl Uploader {
+    async fn get_tail_extents(&self) -> Result<&TailExtents, StoreError> {
+        let load = || retry_transient(|| self.store.load_tail_extents(self.own_extents.clone()));
+        self.tail_extents.get_or_try_init(load).await
+    }
+
+    /// Converts the tail objects that branches read of deleted timelines, which have no replica to do so.
+    async fn convert_retained_tails(&self, catalog: &Catalog) -> Result<(), StoreError> {
+        for (timeline, size, _) in catalog.iter_retained_segments() {
+            let log = catalog.find_needed_log(timeline).unwrap_or_default();
+            let extents = self.get_tail_extents().await?;
+            let range = size.round_down(log.range.start)..log.range.end;
+            retry_transient(|| {
+                (self.store).convert_tail_extents(extents, timeline, size, range.clone())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
     /// The files stay, so the running node repeats a failed upload.
     async fn recover_detached_segments(
         &self,
@@ -345,14 +369,21 @@ impl Uploader {
         let prefix = format_segment_prefix(timeline);
         let listing = retry_transient(|| self.store.list_objects(&prefix)).await?;
         let mut recovery = StoreRecovery::default();
+        let Some(needed_log) = catalog.find_needed_log(timeline) else {
+            return Ok(recovery);
+        };
+        let list_needed_segments = |start_lsn: Lsn, last_lsn: Lsn| {
+            let [first, last] = [
+                start_lsn.max(needed_log.range.start),
+                last_lsn.min(Lsn(needed_log.range.end.0 - 1)),
+            ]
+            .map(|lsn| segment_size.get_index(lsn).0);
+            (first..=last).map(SegmentIndex)
+        };
         // First, so that the pass below finds these bytes in the store, and reports only the others.
         if let Some(prefix) = replica.to_kept_prefix() {
             let Range { start, end } = prefix.committed_range;
-            let indexes = segment_size
-                .get_index(start)
-                .max(catalog.get_first_own_segment(&replica.spec))
-                .0..=segment_size.get_index(Lsn(end.0 - 1)).0;
-            for index in indexes.map(SegmentIndex) {
+            for index in list_needed_segments(start, Lsn(end.0 - 1)) {
                 let outcome = self
                     .recover_segment(catalog, &prefix, index, &listing)
                     .await?;
@@ -364,9 +395,8 @@ impl Uploader {
                 }
             }
         }
-        let indexes = catalog.get_first_own_segment(&replica.spec).0
-            ..=segment_size.get_index(replica.get_recovery_end_lsn()).0;
-        let mut results = stream::iter(indexes.map(SegmentIndex))
+        let indexes = list_needed_segments(replica.spec.start_lsn, replica.get_recovery_end_lsn());
+        let mut results = stream::iter(indexes)
             .map(|index| {
                 self.recover_segment(catalog, replica, index, &listing)
                     .map_ok(move |outcome| (index, outcome))
@@ -463,9 +493,9 @@ impl Uploader {
     ) -> Result<Vec<Range<Lsn>>, StoreError> {
         let (store, spec, mut lost_ranges) = (&self.store, &replica.spec, Vec::new());
         if !gaps.is_empty() {
-            let load = || retry_transient(|| store.load_tail_extents(self.own_extents.clone()));
-            let extents = self.tail_extents.get_or_try_init(load).await?;
-            retry_transient(|| store.convert_tail_extents(extents, spec, range.clone())).await?;
+            let (extents, size) = (self.get_tail_extents().await?, spec.segment_size);
+            retry_transient(|| store.convert_tail_extents(extents, spec.id, size, range.clone()))
+                .await?;
         }
         let partials = store.get_partials(spec.id, spec.segment_size);
         for gap in gaps {

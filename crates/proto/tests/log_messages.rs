@@ -104,6 +104,7 @@ impl Samples {
             partial_start_lsn: Lsn(claim),
             partial_end_lsn: Lsn(counter),
             stored_lsn: Lsn(counter),
+            archived_lsn: Lsn(claim),
             opened_term: Term(self.numbers[0]),
             alarm: [Some(Alarm::LogLost), Some(Alarm::SegmentMismatch), None][(node % 3) as usize],
         }

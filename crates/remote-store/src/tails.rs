@@ -8,10 +8,10 @@ use std::path::Path;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use walbroker_catalog::{Catalog, TimelineSpec};
+use walbroker_catalog::Catalog;
 use walbroker_core::partial_segments::list_gaps;
 use walbroker_core::storage::{TailExtent, TailId};
-use walbroker_core::{Lsn, NodeId, TimelineId};
+use walbroker_core::{Lsn, NodeId, SegmentSize, TimelineId};
 
 use crate::blocks::{BLOCK_BYTES, decode_block};
 use crate::catalog::replace_file;
@@ -132,19 +132,20 @@ impl RemoteStore {
         self.add_indexes(tails.collect(), extents).await
     }
 
-    /// Stores the readable `extents` of `spec` that start in `range` as partial segments.
+    /// Stores the readable `extents` of `timeline` that start in `range` as partial segments.
     pub async fn convert_tail_extents(
         &self,
         extents: &TailExtents,
-        spec: &TimelineSpec,
+        timeline: TimelineId,
+        segment_size: SegmentSize,
         range: Range<Lsn>,
     ) -> Result<(), StoreError> {
-        let extents = extents.0.get(&spec.id).into_iter().flatten();
+        let extents = extents.0.get(&timeline).into_iter().flatten();
         for (node, extent) in extents.filter(|(_, extent)| range.contains(&extent.range.start)) {
             let offsets = extent.offset..extent.offset + (extent.range.end - extent.range.start);
             let read = self.read_tail_range(*node, extent.tail, offsets);
             if let Some(data) = ignore_unreadable(read.await)? {
-                let partials = self.get_partials(spec.id, spec.segment_size);
+                let partials = self.get_partials(timeline, segment_size);
                 partials.store_range(extent.range.start, data).await?;
             }
         }
@@ -172,18 +173,20 @@ impl RemoteStore {
         let TailExtents(timelines) = self.add_indexes(tails.clone(), initial_extents).await?;
         let (tails, mut checks) = (BTreeSet::from_iter(tails), Vec::new());
         for (timeline, extents) in timelines {
-            if let Some(spec) = catalog.get_timeline(timeline) {
-                let first_lsn = catalog.get_archive_start_lsn(&spec);
+            if let Some(log) = catalog.find_needed_log(timeline) {
                 let extents = extents.into_iter().map(|(_, extent)| extent);
                 let needed = extents.filter(|extent| {
-                    extent.range.end > first_lsn && tails.contains(&(node, extent.tail))
+                    log.needs_object(&extent.range) && tails.contains(&(node, extent.tail))
                 });
-                checks.extend(needed.map(|extent| (spec, extent)));
+                checks.extend(needed.map(|mut extent| {
+                    extent.range.end = extent.range.end.min(log.range.end);
+                    (timeline, log.segment_size, extent)
+                }));
             }
         }
         let needed_keys: BTreeSet<_> = stream::iter(checks)
-            .map(|(spec, extent)| async move {
-                let partials = self.get_partials(spec.id, spec.segment_size);
+            .map(|(timeline, segment_size, extent)| async move {
+                let partials = self.get_partials(timeline, segment_size);
                 let has_gap = !list_gaps(&partials, extent.range).await?.is_empty();
                 Ok::<_, StoreError>(BTreeSet::from_iter(
                     has_gap.then(|| format_tail_key(node, extent.tail)),

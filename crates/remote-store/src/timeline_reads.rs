@@ -5,9 +5,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use walbroker_catalog::Catalog;
-use walbroker_core::partial_segments::list_gaps;
+use walbroker_core::partial_segments::{PartialStore, list_gaps, plan_reads};
 use walbroker_core::{Lsn, SegmentSize, TimelineId};
 
+use crate::keys::format_segment_key;
 use crate::{RemoteStore, StoreError};
 
 /// The objects of one timeline, and those that it has inherited.
@@ -77,6 +78,40 @@ impl StoredLog<'_> {
             }
         }
         Ok(gaps)
+    }
+
+    /// Advances the start of the non-empty `range` over stored bytes, usually with one listing. Returns whether
+    /// the store lacks the byte at the new start. Each complete segment of `range` is the timeline's own.
+    pub async fn skip_stored_bytes(self, range: &mut Range<Lsn>) -> Result<bool, StoreError> {
+        let (store, size) = (self.store, self.segment_size);
+        let mut segments = size.get_index(range.start)..size.get_index(range.end);
+        if !segments.is_empty() {
+            let missing = store.skip_stored_segments(self.timeline, &mut segments);
+            let is_missing = missing.await?.is_some();
+            range.start = (size.get_range(segments.start).start).clamp(range.start, range.end);
+            return Ok(is_missing);
+        }
+        let segment_key = format_segment_key(self.timeline, segments.start);
+        // One wrong listing, or a merge during it, does not make a byte lost.
+        let is_missing = !self.has_listed_partials(range.clone()).await?
+            && !self.list_gaps(range.clone()).await?.is_empty()
+            && !self.list_gaps(range.clone()).await?.is_empty()
+            && store.confirm_absence(&segment_key).await?;
+        if !is_missing {
+            range.start = range.end;
+        }
+        Ok(is_missing)
+    }
+
+    async fn has_listed_partials(self, range: Range<Lsn>) -> Result<bool, StoreError> {
+        for (owner, range) in self.split_range(range) {
+            let partials = self.store.get_partials(owner.timeline, self.segment_size);
+            let reads = plan_reads(&partials.list_partials().await?, range.clone());
+            if reads.last().is_none_or(|read| read.range.end < range.end) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn split_range(self, range: Range<Lsn>) -> impl Iterator<Item = (Self, Range<Lsn>)> {

@@ -60,6 +60,27 @@ impl Catalog {
         self.tables.retained_logs.get(&timeline)
     }
 
+    /// Returns the log of `timeline` that the store must keep, whether it is live or deleted. That of a live
+    /// one has no end. Whatever recovers, checks or deletes log objects selects them by this.
+    pub fn find_needed_log(&self, timeline: TimelineId) -> Option<RetainedLog> {
+        let live_log = self.get_timeline(timeline).map(|spec| RetainedLog {
+            segment_size: spec.segment_size,
+            range: self.get_archive_start_lsn(&spec)..Lsn(u64::MAX),
+        });
+        live_log.or_else(|| self.get_retained_log(timeline).cloned())
+    }
+
+    /// Returns `timeline` if it is live, and otherwise a live branch that reads its retained log.
+    pub fn find_live_reader(&self, timeline: TimelineId) -> Option<TimelineSpec> {
+        let get_branch = |&timeline: &TimelineId| Some(self.find_lowest_pin(timeline)?.1);
+        std::iter::successors(Some(timeline), get_branch).find_map(|id| self.get_timeline(id))
+    }
+
+    /// Iterates over the live branches.
+    pub fn iter_branches(&self) -> impl Iterator<Item = TimelineSpec> {
+        (self.tables.branches.keys()).filter_map(|&timeline| self.get_timeline(timeline))
+    }
+
     /// Iterates over the deleted timelines with the complete segments of which they are the owner.
     pub fn iter_retained_segments(
         &self,
@@ -77,6 +98,13 @@ impl Catalog {
     pub fn find_highest_fork(&self, timeline: TimelineId) -> Option<Lsn> {
         let pins = self.tables.iter_pins(timeline);
         pins.map(|(_, fork_lsn)| fork_lsn).max()
+    }
+
+    /// Returns an LSN below which the catalog itself proves the log of `spec` committed, because a branch
+    /// has inherited that log or it has expired.
+    pub fn find_witnessed_lsn(&self, spec: &TimelineSpec) -> Lsn {
+        let fork_lsn = self.find_highest_fork(spec.id).unwrap_or_default();
+        fork_lsn.max(self.get_archive_start_lsn(spec))
     }
 
     /// Returns the first LSN of `timeline` that a branch needs, and that branch. It may be deleted.

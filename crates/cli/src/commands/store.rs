@@ -2,18 +2,20 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use walbroker_catalog::{
     Catalog, CatalogPosition, CatalogScope, ConsumerSpec, Listing, NodeSpec, NodeState,
-    RetainedLog, TimelineSpec,
+    TimelineSpec,
 };
 use walbroker_client::{Client, ClientSettings};
 use walbroker_core::partial_segments::list_gaps;
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{NodeId, SegmentIndex, SegmentSize, ShardId, TimelineId};
+use walbroker_core::{Lsn, NodeId, SegmentIndex, SegmentSize, ShardId, TimelineId};
 use walbroker_health::TailReference;
 use walbroker_page_core::{CheckpointView, Layer, PageHistory};
 use walbroker_remote_store::checkpoints::ShardView;
@@ -86,13 +88,13 @@ async fn verify_store(arguments: Arguments) -> anyhow::Result<()> {
         .filter(|node| node.role == NodeRole::LogNode && node.state != NodeState::Removed);
     // Tails precede segments, because a node deletes a tail once its segment is uploaded.
     let node_positions = check.check_log_nodes(log_nodes.collect()).await;
-    let specs = match repeat_check(async || check.check_catalog(&node_positions).await).await {
-        Ok(specs) => specs,
-        Err(error) => {
-            check.report_problem(format!("{error:#}"));
-            catalog.iter_timelines().collect()
-        }
-    };
+    // One catalog lists the timelines and locates their objects: an older one lacks the new branches.
+    let result = repeat_check(async || check.check_catalog(&node_positions).await).await;
+    let catalog = &*result.unwrap_or_else(|error| {
+        check.report_problem(format!("{error:#}"));
+        catalog.clone()
+    });
+    let specs = catalog.iter_timelines().collect();
     let running_nodes = node_positions
         .iter()
         .filter_map(|(node, position)| position.map(|_| *node));
@@ -102,13 +104,18 @@ async fn verify_store(arguments: Arguments) -> anyhow::Result<()> {
             check.add_timeline_problem(positions.spec.id, problem);
         }
     }
-    check.check_partial_segments(&timelines).await;
+    // A segment can hold the bytes of a partial one, and is readable only once it has its checksums.
+    let segment_count = check.check_segments(catalog, &timelines).await;
+    check.check_partial_segments(catalog, &timelines).await;
     check.report_timeline_problems().await;
     let summary = format!(
         "{} of {}, {}, and the checkpoints of {}",
-        format_count(check.check_segments(&timelines).await, "segment"),
+        format_count(segment_count, "segment"),
         format_count(timelines.len() as u64, "timeline"),
-        format_count(check.check_snapshots(&timelines).await, "page snapshot"),
+        format_count(
+            check.check_snapshots(catalog, &timelines).await,
+            "page snapshot"
+        ),
         format_count(check.check_shards(&timelines).await, "shard")
     );
     check.report_timeline_problems().await;
@@ -147,13 +154,11 @@ impl StoreCheck {
             && let Ok(catalog) = self.client.get_catalog_client().refresh_catalog().await
         {
             problems.retain(|&(timeline, index, _)| {
-                let is_needed =
-                    |spec| index.is_none_or(|index| index >= catalog.get_first_segment(&spec));
-                let is_retained = |log: &RetainedLog| {
-                    index.is_some_and(|index| log.needs_object(&log.segment_size.get_range(index)))
+                let Some(index) = index else {
+                    return catalog.get_timeline(timeline).is_some();
                 };
-                catalog.get_timeline(timeline).is_some_and(is_needed)
-                    || catalog.get_retained_log(timeline).is_some_and(is_retained)
+                let log = catalog.find_needed_log(timeline);
+                log.is_some_and(|log| log.needs_object(&log.segment_size.get_range(index)))
             });
         }
         for (.., problem) in problems {
@@ -257,12 +262,11 @@ impl StoreCheck {
         true
     }
 
-    /// Checks that a load from the store reaches the position of every log node, and returns the
-    /// timelines of the result.
+    /// Checks that a load from the store reaches the position of every log node, and returns its result.
     async fn check_catalog(
         &self,
         node_positions: &BTreeMap<NodeId, Option<CatalogPosition>>,
-    ) -> anyhow::Result<Vec<TimelineSpec>> {
+    ) -> anyhow::Result<Arc<Catalog>> {
         let opening = CatalogClient::open(self.store.clone(), CatalogScope::All, None);
         let catalog = opening
             .await
@@ -294,36 +298,48 @@ impl StoreCheck {
             }
         }
         self.store.check_archive(&catalog).await?;
-        Ok(catalog.iter_timelines().collect())
+        Ok(catalog)
     }
 
-    async fn check_partial_segments(&self, timelines: &[Positions]) {
-        let ranges = timelines.iter().flat_map(|positions| {
-            let ranges = positions.partial_ranges.iter();
-            ranges.map(|range| (&positions.spec, range))
-        });
-        let catalog = self.client.get_catalog_client().get_catalog();
-        let check_range = async |spec: &TimelineSpec, range: &std::ops::Range<_>| {
-            let log = (self.store).get_stored_log(&catalog, spec.id, spec.segment_size);
-            match log.list_gaps(range.clone()).await?.first() {
-                Some(gap) => anyhow::bail!("no intact object has LSN {} to {}", gap.start, gap.end),
-                None => Ok(()),
-            }
-        };
-        stream::iter(ranges)
-            .for_each_concurrent(MAX_PARALLEL_REQUESTS, async |(spec, range)| {
-                if let Err(error) = repeat_check(async || check_range(spec, range).await).await {
+    async fn check_partial_segments(&self, catalog: &Catalog, timelines: &[Positions]) {
+        let checks = stream::iter(timelines).for_each_concurrent(MAX_PARALLEL_REQUESTS, async |positions| {
+            let (spec, archived_range) = (&positions.spec, &positions.archived_range);
+            for range in &positions.partial_ranges {
+                if let Err(error) = self.check_partial_range(catalog, spec, range).await {
                     self.add_timeline_problem(spec.id, format!(
                         "offloaded bytes of timeline {}: {error}; this is no gap if a replica still has them, so read them and repeat the check",
                         spec.id
                     ));
                 }
-            })
-            .await;
+            }
+            if let Err(error) = self.check_partial_range(catalog, spec, archived_range).await {
+                self.add_timeline_problem(spec.id, format!(
+                    "archived bytes of timeline {}: {error}; its replicas were asked to store them again, so repeat the check",
+                    spec.id
+                ));
+                // The next check shows the result.
+                _ = (self.client.get_reader().archive_log(spec.id, archived_range.end)).await;
+            }
+        });
+        checks.await;
+    }
+
+    async fn check_partial_range(
+        &self,
+        catalog: &Catalog,
+        spec: &TimelineSpec,
+        range: &Range<Lsn>,
+    ) -> anyhow::Result<()> {
+        let log = (self.store).get_stored_log(catalog, spec.id, spec.segment_size);
+        repeat_check(async || match log.list_gaps(range.clone()).await?.first() {
+            Some(gap) => anyhow::bail!("no intact object has LSN {} to {}", gap.start, gap.end),
+            None => Ok(()),
+        })
+        .await
     }
 
     /// Returns the number of segments.
-    async fn check_segments(&self, timelines: &[Positions]) -> u64 {
+    async fn check_segments(&self, catalog: &Catalog, timelines: &[Positions]) -> u64 {
         let check_segment = async |(timeline, size, index)| {
             repeat_check(async || {
                 self.store
@@ -333,8 +349,7 @@ impl StoreCheck {
             .await
         };
         let (mut segment_count, mut unprotected_segments) = (0, Vec::new());
-        let catalog = self.client.get_catalog_client().get_catalog();
-        let mut results = stream::iter(iter_segments(&catalog, timelines))
+        let mut results = stream::iter(iter_segments(catalog, timelines))
             .map(async |segment| (segment, check_segment(segment).await))
             .buffer_unordered(MAX_PARALLEL_REQUESTS);
         while let Some((segment @ (timeline, _, index), result)) = results.next().await {
@@ -345,6 +360,14 @@ impl StoreCheck {
                     unprotected_segments.push(segment);
                 }
                 Err(error) => self.add_segment_problem(timeline, index, error.to_string()),
+            }
+        }
+        // A deleted timeline has the segment of its highest fork only if it has filled it.
+        let fork_segments = catalog.iter_retained_segments();
+        for (timeline, size, indexes) in fork_segments.filter(|_| self.arguments.add_checksums) {
+            let result = self.store.check_segment(timeline, size, indexes.end).await;
+            if let Err(StoreError::MissingChecksums { .. }) = result {
+                unprotected_segments.push((timeline, size, indexes.end));
             }
         }
         stream::iter(unprotected_segments)
@@ -372,11 +395,10 @@ impl StoreCheck {
     }
 
     /// Checks the page snapshots that replace the expired log of `timelines`, and returns their number.
-    async fn check_snapshots(&self, timelines: &[Positions]) -> u64 {
-        let catalog = self.client.get_catalog_client().get_catalog();
+    async fn check_snapshots(&self, catalog: &Catalog, timelines: &[Positions]) -> u64 {
         let mut readers = BTreeMap::<_, Vec<_>>::new();
         for Positions { spec, .. } in timelines {
-            if let Some(snapshot) = find_snapshot(&catalog, spec.id) {
+            if let Some(snapshot) = find_snapshot(catalog, spec.id) {
                 readers.entry(snapshot).or_default().push(spec.id);
             }
         }

@@ -28,6 +28,8 @@ pub(super) struct Positions {
     pub(super) page_durable_lsn: Lsn,
     /// The bytes that a replica reads from partial segments.
     pub(super) partial_ranges: Vec<Range<Lsn>>,
+    /// The later bytes that a replica has archived, and on which a repair would rely.
+    pub(super) archived_range: Range<Lsn>,
     /// Why a replica may rely on higher positions.
     pub(super) problem: Option<String>,
 }
@@ -92,6 +94,7 @@ fn merge_positions(
 ) -> Positions {
     let (mut uploaded_lsn, mut page_durable_lsn) = (spec.start_lsn, spec.start_lsn);
     let (mut verified_nodes, mut partial_ranges, mut problem) = (Vec::new(), Vec::new(), None);
+    let mut archived_lsn = spec.start_lsn;
     for (node, result) in states {
         match result {
             Ok(state) => {
@@ -101,7 +104,10 @@ fn merge_positions(
                     .max(progress.start_lsn);
                 page_durable_lsn = page_durable_lsn.max(progress.page_durable_lsn);
                 partial_ranges.push(state.partial_start_lsn..state.partial_end_lsn);
-                verified_nodes.extend(progress.is_verified.then_some(*node));
+                if progress.is_verified {
+                    verified_nodes.push(*node);
+                    archived_lsn = archived_lsn.max(state.archived_lsn);
+                }
             }
             Err(error) if running_nodes.contains(node) => {
                 problem = Some(format!(
@@ -130,8 +136,13 @@ fn merge_positions(
         }
         is_adjacent
     });
+    let checked_lsn = (partial_ranges.iter().map(|range| range.end)).fold(
+        uploaded_lsn.max(spec.segment_size.round_down(archived_lsn)),
+        Lsn::max,
+    );
     Positions {
         spec,
+        archived_range: checked_lsn..archived_lsn,
         uploaded_lsn,
         page_durable_lsn,
         partial_ranges,

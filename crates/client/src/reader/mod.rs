@@ -117,11 +117,8 @@ impl LogReader {
     }
 
     /// Returns once the log below `lsn` is committed, and a branch can read it from the object store.
-    pub(crate) async fn archive_log(
-        &self,
-        timeline: TimelineId,
-        lsn: Lsn,
-    ) -> Result<(), ClientError> {
+    #[doc(hidden)]
+    pub async fn archive_log(&self, timeline: TimelineId, lsn: Lsn) -> Result<(), ClientError> {
         let build_error = |causes| ClientError::NotStored {
             timeline,
             lsn,

@@ -182,6 +182,9 @@ pub struct ReplicaState {
     /// A branch may fork at or below this LSN. Only the answer to [`super::RequestBody::Archive`] sets it.
     #[serde(skip)]
     pub stored_lsn: Lsn,
+    /// The replica has found the own bytes of this LSN's segment in the store, and does not archive them again.
+    #[serde(skip)]
+    pub archived_lsn: Lsn,
     /// When every upload lease that the replica has granted will have expired. `None` if unknown.
     pub grant_remaining_millis: Option<u32>,
     /// The member with which the replica forms no more quorums.

@@ -280,10 +280,15 @@ impl Replica {
             return self.acceptor.accepts_donor(state);
         };
         let previous = Reconciliation::clone(reconciliation);
+        // The disks that had those bytes may all be lost, and other bytes must never take their LSNs.
+        let catalog_lsn = context.holds.catalog.find_witnessed_lsn(&self.spec);
         reconciliation.record_answer(
             donor,
             &ReplicaState {
-                witnessed_lsn: state.witnessed_lsn.max(self.observed_commit.lsn),
+                witnessed_lsn: state
+                    .witnessed_lsn
+                    .max(self.observed_commit.lsn)
+                    .max(catalog_lsn),
                 ..state.clone()
             },
         );

@@ -64,6 +64,7 @@ impl Replica {
             partial_start_lsn: partial_range.start,
             partial_end_lsn: partial_range.end,
             stored_lsn: Default::default(),
+            archived_lsn: self.archive.archived_lsn,
             exclusion: context.find_exclusion(&self.spec.membership),
             takeover: self.get_extended_state_transfer(context),
             grant_remaining_millis: self

@@ -11,13 +11,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use walbroker_catalog::{CatalogScope, NodeRegistration};
-use walbroker_client::{Client, PageReader};
+use walbroker_client::{BranchRequest, Client, ForkPoint, PageReader};
+use walbroker_core::partial_segments::PartialStore;
 use walbroker_core::progress::Progress;
 use walbroker_core::{CatalogVersion, FormatLevel, Lsn, NodeId, TimelineId};
 use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
 use walbroker_local_cluster::NodeName;
 use walbroker_page_core::{PAGE_SIZE, Record};
-use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError, StoreSettings};
+use walbroker_remote_store::{CatalogClient, RemoteStore, StoreError, StoreSettings, TailExtents};
 
 use crate::support::{
     TIMEOUT, TestCluster, collect_output, create_timelines, expect_success, wait_until,
@@ -212,6 +213,52 @@ async fn converted_bytes_are_recovered_from_the_tail_objects_of_an_earlier_backu
         recover_store(&cluster).await;
         start_and_verify(cluster).await;
     }
+}
+
+#[tokio::test]
+async fn branch_of_a_deleted_parent_is_recovered_from_the_tail_objects_of_an_earlier_backup() {
+    let archive = list_archives_with_tails().pop().unwrap();
+    let (mut cluster, backup) = convert_tail_objects(&archive).await;
+    let (client, mut branches) = (cluster.connect_client().await, Vec::new());
+    let catalog = client.get_catalog_client();
+    for spec in catalog.get_catalog().iter_timelines() {
+        let request = BranchRequest::new(rand::random::<u128>().into(), spec.id, ForkPoint::End);
+        let branch = client.create_branch(request).await.unwrap();
+        // The later bytes were only on the parent's disks at the time of the backup.
+        let tail_lsn = find_tail_end(&backup, spec.id).await;
+        branches.extend(tail_lsn.map(|lsn| (request, lsn.min(branch.fork_lsn))));
+        catalog.delete_timelines(&[spec.id]).await.unwrap();
+    }
+    assert!(!branches.is_empty());
+    cluster.stop_nodes().await.unwrap();
+    let directory = cluster.get_settings().directory.clone();
+    restore_directory(&backup, &directory.join("store")).unwrap();
+    recover_store(&cluster).await;
+    cluster.start_nodes().await.unwrap();
+    wait_for_tail_deletion(&directory).await;
+    let client = cluster.connect_client().await;
+    for (request, end_lsn) in branches {
+        let expected = fs::read(directory.join(format!("expected/{}.log", request.parent)));
+        let data = (client.get_reader()).read_range(request.timeline, Lsn(0)..end_lsn);
+        assert!(data.await.unwrap() == expected.unwrap()[..end_lsn.0 as usize]);
+    }
+}
+
+/// Returns the end of the bytes of `timeline` in the tail objects of `backup`, which stays unchanged.
+async fn find_tail_end(backup: &Path, timeline: TimelineId) -> Option<Lsn> {
+    let copy = backup.with_extension("copy");
+    snapshot_directory(backup, &copy).unwrap();
+    let store = RemoteStore::open(&StoreSettings::from_directory(&copy)).unwrap();
+    store.adopt_with_disks().await.unwrap();
+    let extents = store
+        .load_tail_extents(TailExtents::default())
+        .await
+        .unwrap();
+    let size = SEGMENT_BYTES.try_into().unwrap();
+    let conversion = store.convert_tail_extents(&extents, timeline, size, Lsn(0)..Lsn(u64::MAX));
+    conversion.await.unwrap();
+    let objects = store.get_partials(timeline, size).list_partials().await;
+    objects.unwrap().iter().map(|object| object.end).max()
 }
 
 #[tokio::test]

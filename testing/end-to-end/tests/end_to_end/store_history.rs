@@ -9,6 +9,7 @@ mod conflicting_changes;
 mod detached_files;
 mod fleet_starts;
 mod late_clone;
+mod lost_objects;
 mod mock_verifier;
 mod outdated_clients;
 mod pruning;

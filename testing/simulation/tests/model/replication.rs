@@ -239,6 +239,7 @@ impl Replica {
             partial_start_lsn: Lsn(0),
             partial_end_lsn: Lsn(0),
             stored_lsn: Lsn(0),
+            archived_lsn: Lsn(0),
         }
     }
 }

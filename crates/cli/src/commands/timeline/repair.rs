@@ -171,7 +171,7 @@ async fn find_stopped_log(
     let reported_lsn = states
         .iter()
         .flat_map(|state| [state.progress.uploaded_lsn, state.progress.page_durable_lsn])
-        .fold(catalog.get_archive_start_lsn(spec), Lsn::max);
+        .fold(catalog.find_witnessed_lsn(spec), Lsn::max);
     Ok(is_stopped.then_some(StoppedLog {
         end_lsn,
         reported_lsn,
@@ -335,7 +335,12 @@ impl Repairer {
         let load = || store.load_tail_extents(TailExtents::default());
         let extents = self.tail_extents.get_or_try_init(load).await?;
         store
-            .convert_tail_extents(extents, spec, segments_lsn..Lsn(u64::MAX))
+            .convert_tail_extents(
+                extents,
+                spec.id,
+                spec.segment_size,
+                segments_lsn..Lsn(u64::MAX),
+            )
             .await?;
         // One listing can omit keys.
         let objects = [

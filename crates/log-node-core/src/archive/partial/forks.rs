@@ -2,8 +2,12 @@
 //!
 //! The requester polls, so the replica keeps no waiter. A timeline has one such task at a time, which
 //! stores all that is committed: any number of concurrent branches share one or two objects.
+//!
+//! A fork makes the store's copy the only one that the branch reads, so bytes that were archived earlier
+//! are compared first, and stored again if their object is lost.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use walbroker_core::coverage::mark_branch;
 use walbroker_core::partial_segments::ArchiveMode;
@@ -19,6 +23,9 @@ use crate::{LogNode, SessionId};
 /// An object starts at a multiple of this, and so contains the earlier ones of its block. A branch of a
 /// parent that is branched many times a second then reads one object per block, and not one per fork.
 const BLOCK_BYTES: u64 = 64 << 10;
+
+/// A parent that is branched all the time reads its incomplete segment this often.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Replica {
     /// Answers with the LSN below which the store has the log, and starts to raise that to `lsn`.
@@ -41,13 +48,19 @@ impl Replica {
         if let Activity::Woken(time) = &mut self.activity {
             *time = context.now;
         }
-        let range = self.plan_fork_range(&view, merge_range.clone(), lsn);
-        if let Some(range) = range.filter(|_| may_start_task(context))
+        let confirmation = &mut self.archive.fork_confirmation;
+        confirmation.take_if(|(_, time)| context.now - *time > CONFIRMATION_TIMEOUT);
+        let task = match self.plan_confirmation(&view, lsn) {
+            Some(range) => Some((range, ArchiveMode::Complete)),
+            None => (self.plan_fork_range(&view, merge_range.clone(), lsn))
+                .map(|range| (range, ArchiveMode::Create)),
+        };
+        if let Some((range, mode)) = task.filter(|_| may_start_task(context))
             && context.archiver.forking_timelines.insert(self.spec.id)
         {
             mark_branch("inherited_parts_merged", range.start < self.spec.start_lsn);
             let plan = self.plan_archival(range);
-            Archiver::start_task(context, self.spec, plan, Purpose::Fork, ArchiveMode::Create);
+            Archiver::start_task(context, self.spec, plan, Purpose::Fork, mode);
         }
         let stored_lsn = self.get_stored_lsn(merge_range.is_some());
         self.send_state(context, session, |mut state| {
@@ -79,8 +92,26 @@ impl Replica {
         if size.round_down(archived_lsn) != segments_lsn || (needs_merge && is_first_segment) {
             segments_lsn
         } else {
-            archived_lsn
+            self.get_confirmed_lsn().min(archived_lsn)
         }
+    }
+
+    /// Returns the first own byte of the last archived segment that no fork's task has confirmed.
+    fn get_confirmed_lsn(&self) -> Lsn {
+        let segment_lsn = self.spec.segment_size.round_down(self.archive.archived_lsn);
+        let lsn = self.archive.fork_confirmation.map(|(lsn, _)| lsn);
+        segment_lsn
+            .max(self.spec.start_lsn)
+            .max(lsn.unwrap_or_default())
+    }
+
+    /// Returns the archived bytes to compare with the store before a fork at `lsn`.
+    fn plan_confirmation(&self, view: &ArchiveView, lsn: Lsn) -> Option<Range<Lsn>> {
+        let start_lsn = self.get_confirmed_lsn();
+        let end_lsn = view.archived_lsn.min(view.stored_range.end);
+        let is_uploaded = start_lsn < self.get_store_compared_lsn();
+        (start_lsn < lsn.min(end_lsn) && !is_uploaded)
+            .then(|| start_lsn..end_lsn.min(start_lsn + MAX_TASK_BYTES))
     }
 
     /// Returns the bytes to store for a fork at `lsn`. A complete segment is left to its upload.
@@ -117,10 +148,16 @@ impl LogNode {
     pub(super) fn finish_fork_task(&mut self, task: &Task, stored_lsn: Option<Lsn>) {
         let timeline = task.spec.id;
         self.context.archiver.forking_timelines.remove(&timeline);
-        if stored_lsn.is_some() && task.range.start < task.spec.start_lsn {
-            self.update_replica(timeline, |replica, _| {
-                replica.archive.has_merged_parts = true
-            });
-        }
+        let Some(stored_lsn) = stored_lsn else {
+            return;
+        };
+        self.update_replica(timeline, |replica, context| {
+            replica.archive.has_merged_parts |= task.range.start < task.spec.start_lsn;
+            if (task.range.start..stored_lsn).contains(&replica.get_confirmed_lsn()) {
+                let confirmation = &mut replica.archive.fork_confirmation;
+                let previous = confirmation.filter(|_| task.mode == ArchiveMode::Create);
+                *confirmation = Some((stored_lsn, previous.map_or(context.now, |(_, time)| time)));
+            }
+        });
     }
 }

@@ -92,6 +92,8 @@ pub(crate) struct ArchiveState {
     swept_lsn: Lsn,
     /// Since it woke, the replica has stored its [`walbroker_catalog::Branch::get_merge_range`].
     has_merged_parts: bool,
+    /// How far the tasks of forks have found or stored the incomplete segment, and when they last read it.
+    fork_confirmation: Option<(Lsn, Instant)>,
 }
 
 impl ArchiveState {
@@ -104,6 +106,7 @@ impl ArchiveState {
             sweep_end_lsn: archived_lsn,
             swept_lsn: compared_lsn,
             has_merged_parts: false,
+            fork_confirmation: None,
         }
     }
 }

@@ -27,7 +27,7 @@ pub(super) struct RecordMap {
     records: Slab<Record>,
     /// Each part grows by itself, which keeps that pause near a millisecond.
     index: [HashTable<Slot>; INDEX_PART_COUNT],
-    /// The records that rely on an uploaded segment.
+    /// The records that rely on an uploaded or a partial segment.
     trimmed_slots: FixedBitSet,
     retained_bytes: u64,
 }
@@ -115,7 +115,7 @@ impl RecordMap {
         let (slot, (part, hash)) = (index as Slot, hash_timeline(spec.id));
         let compute_hash = |&slot: &Slot| hash_timeline(self.records[slot as usize].timeline).1;
         self.index[part].insert_unique(hash, slot, compute_hash);
-        if replica.get_trimmed_lsn() > spec.start_lsn {
+        if replica.stored_range.start > spec.start_lsn {
             self.trimmed_slots.grow_and_insert(index);
         }
         self.retained_bytes += replica.get_retained_bytes();
@@ -127,6 +127,9 @@ impl RecordMap {
         let mut replica = self.get_record(slot).unpack();
         self.retained_bytes -= replica.get_retained_bytes();
         update(&mut replica);
+        if replica.stored_range.start > replica.metadata.spec.start_lsn {
+            self.trimmed_slots.grow_and_insert(slot as usize);
+        }
         self.retained_bytes += replica.get_retained_bytes();
         self.records[slot as usize] = Record::pack(&replica);
     }

@@ -113,7 +113,7 @@ impl HibernationTable {
         self.records.iter_records()
     }
 
-    /// Iterates over the records that rely on an uploaded segment, and visits no other.
+    /// Iterates over the records that rely on the store, and visits no other.
     pub(crate) fn iter_trimmed_records(&self) -> impl Iterator<Item = &Record> {
         self.records.iter_trimmed_records()
     }

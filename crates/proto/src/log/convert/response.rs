@@ -31,7 +31,7 @@ convert_structs! {
         progress, membership_version, history, promise, writer_promise, witnessed_lsn,
         stream_epoch, is_streaming, is_writer_active, has_writer, alarm, grant_remaining_millis, exclusion,
         takeover, external_consumer,  catalog_version, opened_term, is_empty_after_loss,
-        partial_start_lsn, partial_end_lsn, stored_lsn
+        partial_start_lsn, partial_end_lsn, stored_lsn, archived_lsn
     }
 }
 

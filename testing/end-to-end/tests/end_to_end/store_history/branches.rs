@@ -2,16 +2,17 @@
 
 use walbroker_catalog::{ConsumerSpec, RetentionPolicy, RetentionScope};
 use walbroker_client::{BranchRequest, ClientError, ForkPoint};
+use walbroker_core::protocol::Alarm;
 use walbroker_harness::store_service::RequestMethod;
 use walbroker_remote_store::keys::SEGMENTS_PREFIX;
 
 use super::recovery::*;
 use super::retention::*;
 use super::*;
-use crate::support::list_partials;
+use crate::support::{collect_output, list_partials};
 
 impl Log {
-    async fn create_branch(&self, client: &Client, byte_count: usize) -> Self {
+    pub(super) async fn create_branch(&self, client: &Client, byte_count: usize) -> Self {
         let point = ForkPoint::Lsn(Lsn(byte_count as u64));
         let request = BranchRequest::new(rand::random::<u128>().into(), self.timeline, point);
         client.create_branch(request).await.unwrap();
@@ -21,25 +22,25 @@ impl Log {
         }
     }
 
-    async fn branch_at_end(&self, client: &Client) -> Self {
+    pub(super) async fn branch_at_end(&self, client: &Client) -> Self {
         self.create_branch(client, self.content.len()).await
     }
 
-    async fn append_random(&mut self, client: &Client, byte_count: usize) {
+    pub(super) async fn append_random(&mut self, client: &Client, byte_count: usize) {
         let data = Vec::from_iter((0..byte_count).map(|_| rand::random::<u8>()));
         self.content.extend(&data);
         let writer = client.open_writer(self.timeline).await.unwrap();
         writer.append(data).await.unwrap();
     }
 
-    async fn delete_timeline(&self, client: &Client) {
+    pub(super) async fn delete_timeline(&self, client: &Client) {
         let catalog = client.get_catalog_client();
         catalog.delete_timelines(&[self.timeline]).await.unwrap();
     }
 }
 
 /// Returns a log with `segment_count` complete segments, and 1,000 more bytes.
-async fn create_parent(client: &Client, segment_count: u64) -> Log {
+pub(super) async fn create_parent(client: &Client, segment_count: u64) -> Log {
     let mut log = create_log(client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     let byte_count = to_lsn(segment_count).0 as usize + 1000;
     log.append_random(client, byte_count).await;
@@ -193,7 +194,7 @@ async fn branches_survive_the_loss_of_every_disk() {
     let mut logs = [parent, unwritten, written, grandchild];
     wait_until("every timeline is repaired", async || {
         let repair = cluster.build_command(&["timeline", "repair", "--all-empty", "--accept-loss"]);
-        crate::support::collect_output(repair, b"").await;
+        collect_output(repair, b"").await;
         let (reader, mut is_verified) = (client.get_reader(), true);
         for log in &logs {
             let state = reader.get_replica_state(NodeId(1), log.timeline).await;
@@ -206,6 +207,60 @@ async fn branches_survive_the_loss_of_every_disk() {
         log.verify_content(&client, 0).await;
         log.extend_to(&client, 2).await;
         log.wait_for_segments(&client, true).await;
+        log.verify_content(&client, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn parent_that_has_lost_a_commit_below_a_fork_stops_until_it_resumes_from_the_store() {
+    let (mut cluster, client, _) = start_log_nodes(&[]).await;
+    let mut parent = create_parent(&client, 0).await;
+    wait_for_commit(&client, &parent, &LOG_NODES).await;
+    cluster.stop_node(LOG_NODES[2]).await.unwrap();
+    parent.append_random(&client, 1000).await;
+    let branch = parent.branch_at_end(&client).await;
+    // A broker would remember the last commit.
+    for node in cluster
+        .iter_nodes_mut()
+        .filter(|node| node.get_pid().is_some())
+    {
+        node.kill_process().unwrap();
+    }
+    for name in &LOG_NODES[..2] {
+        cluster.get_node_mut(*name).wipe_disk().unwrap();
+    }
+    cluster.start_node(LOG_NODES[2]).await.unwrap();
+    cluster.start_nodes().await.unwrap();
+    let get_state = async |node| {
+        let state = client
+            .get_reader()
+            .get_replica_state(NodeId(node), parent.timeline);
+        state.await.ok()
+    };
+    for node in [1, 2] {
+        wait_until("the empty disk reports the loss", async || {
+            get_state(node).await.is_some_and(|state| {
+                assert!(!state.progress.is_verified, "{state:?}");
+                state.alarm == Some(Alarm::LogLost)
+            })
+        })
+        .await;
+    }
+    let id = parent.timeline.to_string();
+    let build_repair =
+        |cluster: &TestCluster, flag| cluster.build_command(&["timeline", "repair", &id, flag]);
+    expect_failure(build_repair(&cluster, "--end-lsn=1000"), "up to LSN 2000").await;
+
+    cluster.stop_node(LOG_NODES[2]).await.unwrap();
+    cluster.get_node_mut(LOG_NODES[2]).wipe_disk().unwrap();
+    cluster.start_node(LOG_NODES[2]).await.unwrap();
+    wait_until("the parent resumes at the fork", async || {
+        let output = collect_output(build_repair(&cluster, "--end-lsn=2000"), b"");
+        output.await.status.success()
+    })
+    .await;
+    parent.append_random(&client, 1000).await;
+    for log in [&parent, &branch, &parent.branch_at_end(&client).await] {
         log.verify_content(&client, 0).await;
     }
 }
@@ -249,7 +304,7 @@ async fn store_check_and_adoption_cover_the_objects_of_a_deleted_parent() {
     std::fs::remove_dir_all(copy.join(partials)).unwrap();
     let mut command = cluster.build_command(&["store", "verify", "--store"]);
     command.arg(&copy);
-    let output = crate::support::collect_output(command, b"").await;
+    let output = collect_output(command, b"").await;
     let report = String::from_utf8(output.stdout).unwrap();
     let gap = "no intact object has LSN 32768 to 33768";
     assert!(report.contains(&key) && report.contains(gap), "{report}");

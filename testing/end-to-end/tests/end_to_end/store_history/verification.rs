@@ -13,7 +13,7 @@ use super::recovery::*;
 use super::*;
 
 /// Expects `store verify` with `flags` to fail, and to list a problem that contains `expected`.
-async fn expect_problem(cluster: &TestCluster, flags: &[&str], expected: &str) {
+pub(super) async fn expect_problem(cluster: &TestCluster, flags: &[&str], expected: &str) {
     let command = cluster.build_command(&[&["store", "verify"], flags].concat());
     let output = tokio::process::Command::from(command)
         .output()
