@@ -34,6 +34,16 @@ impl RemoteStore {
     /// Verifies a copy, retires the previous store, and gives this one a new identity. The caller has
     /// made sure that no node runs. Returns false if an earlier call has done all that.
     pub async fn adopt_store(&self, source: AdoptionSource<'_>) -> Result<bool, StoreError> {
+        self.adopt_store_after(source, async {}).await
+    }
+
+    /// Like [`Self::adopt_store`], for nodes that may still run. They write to the previous store until they
+    /// notice its retirement, which `retirement_delay` must outlast. The copy is then compared again.
+    pub async fn adopt_store_after(
+        &self,
+        source: AdoptionSource<'_>,
+        retirement_delay: impl Future<Output = ()>,
+    ) -> Result<bool, StoreError> {
         let own_record = self.read_writable_record().await?;
         let (AdoptionSource::Copy(previous) | AdoptionSource::Backup(Some(previous))) = source
         else {
@@ -49,16 +59,21 @@ impl RemoteStore {
         let is_adopted = own_record.is_some_and(|own| {
             own.id != record.id && (!is_copy || own.predecessors.contains(&record.id))
         });
-        if is_copy && !is_adopted {
-            self.require_complete_copy(previous).await?;
-        } else if !is_adopted {
-            self.require_log_of(previous).await?;
+        let compare_stores = async || match is_copy {
+            true => self.require_complete_copy(previous).await,
+            false => self.require_log_of(previous).await,
+        };
+        // A refusal here leaves the previous store in use.
+        if !is_adopted {
+            compare_stores().await?;
         }
         let was_retired = (record.successor.replace(self.resolve_name().await)).is_some();
         previous
             .put_identity_object(&marker.format_record_key(), &record, PutMode::Overwrite)
             .await?;
         if !is_adopted {
+            retirement_delay.await;
+            compare_stores().await?;
             record.predecessors.push(record.id);
             record.predecessors.retain(|_| is_copy);
             self.replace_identity(record.predecessors).await?;

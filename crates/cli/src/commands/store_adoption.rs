@@ -1,14 +1,16 @@
 //! `walbroker store adopt`.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::join_all;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use walbroker_catalog::CatalogScope;
+use walbroker_core::store_verification::CHECK_INTERVAL;
 use walbroker_remote_store::{AdoptionSource, RemoteStore, StoreSettings};
 
 use crate::output::write_output;
@@ -16,6 +18,16 @@ use crate::output::write_output;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A proxy without a backend closes a connection within this time.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A running node has checked its store within this time, and writes nothing to a retired one.
+const RETIREMENT_DELAY: Duration = CHECK_INTERVAL.saturating_add(Duration::from_secs(15));
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ProbeResult {
+    Running,
+    Stopped,
+    /// Its machine or name may be gone, or only hidden from this machine.
+    Unreachable,
+}
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -60,9 +72,13 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     let previous = (inspect_previous.await)
         .context("cannot read --from. If that store is lost, pass only --restored")?;
-    let states = join_all(nodes.iter().map(|(_, address)| is_node_running(address))).await;
-    if let Some(((node, address), _)) = nodes.iter().zip(states).find(|(_, is_running)| *is_running)
-    {
+    let results = join_all(nodes.iter().map(|(_, address)| probe_node(address))).await;
+    let find_node = |result| {
+        nodes
+            .iter()
+            .nth(results.iter().position(|it| *it == result)?)
+    };
+    if let Some((node, address)) = find_node(ProbeResult::Running) {
         bail!("node {node} still runs at {address}: stop all page servers and log nodes first");
     }
     let (source, next_step) = match &previous {
@@ -75,7 +91,15 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             "Run each log node twice with --recover-store",
         ),
     };
-    let is_changed = store.adopt_store(source).await?;
+    let wait_for_nodes = async {
+        if let Some((node, address)) = find_node(ProbeResult::Unreachable) {
+            eprintln!(
+                "node {node} at {address} is unreachable and may still run: waiting {RETIREMENT_DELAY:?} until it has noticed the retirement"
+            );
+            sleep(RETIREMENT_DELAY).await;
+        }
+    };
+    let is_changed = store.adopt_store_after(source, wait_for_nodes).await?;
     if matches!(source, AdoptionSource::Backup(_)) {
         let catalog = store.load_catalog(CatalogScope::All).await?;
         store.mark_recovering(&catalog).await?;
@@ -92,12 +116,16 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Needs no certificate, and also finds a paused process, whose kernel accepts the connection.
-async fn is_node_running(address: &str) -> bool {
-    let Ok(Ok(mut connection)) = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await else {
-        return false;
+async fn probe_node(address: &str) -> ProbeResult {
+    let mut connection = match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+        Ok(Ok(connection)) => connection,
+        Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => {
+            return ProbeResult::Stopped;
+        }
+        _ => return ProbeResult::Unreachable,
     };
-    !matches!(
-        timeout(CLOSE_TIMEOUT, connection.read_u8()).await,
-        Ok(Err(_))
-    )
+    match timeout(CLOSE_TIMEOUT, connection.read_u8()).await {
+        Ok(Err(_)) => ProbeResult::Stopped,
+        _ => ProbeResult::Running,
+    }
 }

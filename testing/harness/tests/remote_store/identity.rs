@@ -85,6 +85,27 @@ async fn another_spelling_is_the_same_store_and_another_prefix_is_not() {
 }
 
 #[tokio::test]
+async fn adoption_refuses_a_copy_that_lacks_a_write_from_just_after_the_retirement() {
+    let fixture = create_copied_cluster().await;
+    let (old, new) = (open_prefix(&fixture, "old"), open_prefix(&fixture, "new"));
+    let key = format!("segments/{TIMELINE}/{:020}", 7);
+    let upload_late = async {
+        assert!(!is_writable(&fixture, "old").await);
+        let path = Path::from(format!("old/{key}"));
+        let bucket = connect_to_bucket(&fixture);
+        bucket.put(&path, vec![0; 10].into()).await.unwrap();
+    };
+    let adoption = new.adopt_store_after(AdoptionSource::Copy(&old), upload_late);
+    let error = adoption.await.unwrap_err();
+    assert!(error.to_string().contains(&key), "{error}");
+    assert!(!is_writable(&fixture, "new").await);
+
+    copy_prefix(&fixture, "old", "new").await;
+    assert!(adopt_copy(&fixture).await.unwrap());
+    assert!(is_writable(&fixture, "new").await);
+}
+
+#[tokio::test]
 async fn adoption_refuses_each_kind_of_incomplete_or_foreign_copy() {
     let fixture = create_copied_cluster().await;
     let (old, bucket) = (open_prefix(&fixture, "old"), connect_to_bucket(&fixture));
