@@ -1,25 +1,24 @@
 # shellcheck shell=bash
-# The upgrade from the previous release, whose binary is built from this repository's history.
+# The upgrades from earlier releases, whose binaries are built from this repository's history.
 default_steps+=(test_upgrade)
 
-# Release 0.5.0.
-readonly PREVIOUS_RELEASE_COMMIT=605acfc2
-
-# Keeps only the binary, and builds it once.
-install_previous_release() (
-  local root=$TARGET_DIRECTORY/previous
-  [[ -x $root/bin/walbroker && -e $root/$PREVIOUS_RELEASE_COMMIT ]] && return
+# Keeps only the binary of the release "$1" at the commit "$2", and builds it once.
+install_release() (
+  local root=$TARGET_DIRECTORY/releases/$1 commit=$2
+  [[ -x $root/bin/walbroker && -e $root/$commit ]] && return
   rm -rf "$root"
-  git archive --prefix source/ "$PREVIOUS_RELEASE_COMMIT" | tar -x -C "$TEMPORARY_DIRECTORY"
+  git archive --prefix "$commit/" "$commit" | tar -x -C "$TEMPORARY_DIRECTORY"
   isolate_build
   CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --root "$root" \
-    --path "$TEMPORARY_DIRECTORY/source/crates/cli" --target-dir "$TEMPORARY_DIRECTORY/target"
-  rm -rf "$TEMPORARY_DIRECTORY/target"
-  touch "$root/$PREVIOUS_RELEASE_COMMIT"
+    --path "$TEMPORARY_DIRECTORY/$commit/crates/cli" --target-dir "$TEMPORARY_DIRECTORY/target"
+  touch "$root/$commit"
 )
 
 test_upgrade() {
   install_debian_packages postgresql
-  install_previous_release
+  install_release 0.6.0 4fb9ce34
+  # The last release with format level 1, from which `cluster upgrade` migrates.
+  install_release 0.5.0 605acfc2
+  rm -rf "$TEMPORARY_DIRECTORY/target"
   cargo test --locked --workspace --test upgrade -- --ignored
 }

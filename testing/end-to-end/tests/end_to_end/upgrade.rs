@@ -1,5 +1,6 @@
-//! Runs release 0.5.0 beside this one, before and after `cluster upgrade`.
+//! Runs earlier releases beside this one. The tests of `cluster upgrade` start from 0.5.0.
 
+mod last_release;
 mod postgres;
 mod replicas;
 mod tails;
@@ -21,8 +22,14 @@ const LOG_NODE: NodeName = NodeName::LogNode(NodeId(3));
 const PAGE_SERVER: NodeName = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID));
 const VERSION_REFUSAL: &str = "has format version 2, but this release reads version 1";
 
+/// Returns the last release with format level 1.
 fn get_previous_binary() -> PathBuf {
-    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../previous/bin/walbroker");
+    get_release_binary("0.5.0")
+}
+
+fn get_release_binary(version: &str) -> PathBuf {
+    let path = format!("../releases/{version}/bin/walbroker");
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(path);
     assert!(
         path.exists(),
         "{path:?} is absent: run `.ci/run test_upgrade`"
@@ -33,26 +40,32 @@ fn get_previous_binary() -> PathBuf {
 /// A cluster that the previous release has created, with one timeline.
 struct Fixture {
     cluster: TestCluster,
+    previous_binary: PathBuf,
     timeline: String,
     expected_log: String,
 }
 
 impl Fixture {
     async fn start() -> Self {
+        Self::start_from(get_previous_binary(), 0).await
+    }
+
+    async fn start_from(previous_binary: PathBuf, gateway_count: u32) -> Self {
         let mut cluster = TestCluster::create(|settings| {
-            settings.store = None;
-            let mut command = Command::new(get_previous_binary());
+            (settings.store, settings.gateway_count) = (None, gateway_count);
+            let mut command = Command::new(&previous_binary);
             command.args(["cluster", "init", "--store"]);
             let output = command.arg(settings.directory.join("store")).output();
             assert!(output.unwrap().status.success());
         })
         .await;
         for node in cluster.iter_nodes_mut() {
-            node.launcher = vec![get_previous_binary().into()];
+            node.launcher = vec![previous_binary.clone().into()];
         }
         cluster.start_nodes().await.unwrap();
         let mut fixture = Self {
             cluster,
+            previous_binary,
             timeline: String::new(),
             expected_log: String::new(),
         };
@@ -62,7 +75,7 @@ impl Fixture {
     }
 
     fn build_previous_command(&self, arguments: &[&str], source: &str) -> Command {
-        let mut command = Command::new(get_previous_binary());
+        let mut command = Command::new(&self.previous_binary);
         command.env_clear().args(arguments).arg(source);
         command.current_dir(self.cluster.get_directory());
         command
@@ -131,8 +144,11 @@ impl Fixture {
 #[tokio::test]
 #[ignore = "needs the previous release"]
 async fn loaded_cluster_is_upgraded_node_by_node() {
+    run_upgrade_scenario(&get_previous_binary()).await;
+}
+
+async fn run_upgrade_scenario(binary: &Path) {
     let _permit = acquire_cluster_permit().await;
-    let binary = get_previous_binary();
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/upgrade.toml");
     let mut command = build_command(Path::new("."), &["scenario", "run", path]);
     for key in ["node_binary", "writer_binary"] {

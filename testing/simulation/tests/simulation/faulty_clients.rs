@@ -146,6 +146,21 @@ fn false_commit_raises_no_alarm_on_a_replica_that_reboots_beside_verified_peers(
     check_timeline_is_usable(&mut simulation);
 }
 
+#[test]
+#[should_panic(expected = "LogLost")]
+fn known_issue_false_commit_during_two_reboots_raises_an_alarm() {
+    let mut simulation = start_faulty_term(0, Candidacy::Open);
+    for &node in &MEMBERS[1..] {
+        simulation.stop_node(node, Shutdown::PowerLoss);
+    }
+    send_faulty_append(&mut simulation, 500, 500, &[]);
+    simulation.stop_node(FAULTY_WRITER, Shutdown::Crash);
+    for &node in &MEMBERS[1..] {
+        simulation.start_node(node);
+    }
+    simulation.run_seconds(20);
+}
+
 /// The checker fails on any alarm, and on any change of an acknowledged byte.
 #[test]
 fn no_single_request_of_a_trusted_writer_disables_a_timeline() {

@@ -192,11 +192,22 @@ fn false_requests_of_a_tenant_change_nothing_whatever_fails_afterwards() {
 /// The same requests do harm if the operator trusts the tenant, and the checker detects that.
 #[test]
 #[should_panic(expected = "P1: ")]
-fn second_content_of_a_trusted_tenant_is_detected_by_the_checker() {
+fn known_issue_second_content_of_a_trusted_writer_makes_replicas_differ() {
     let mut simulation = start_trusting_scenario(0);
     simulation.commit_bytes(END_LSN);
     send_attack(&mut simulation, &list_attacks()[3].1);
     simulation.run_seconds(5);
+}
+
+/// Only the first member has the bytes that it serves.
+#[test]
+#[should_panic(expected = "P1: ")]
+fn known_issue_false_commit_of_a_trusted_writer_is_believed() {
+    let mut simulation = start_trusting_scenario(0);
+    simulation.commit_bytes(END_LSN);
+    cut_from_peers(&mut simulation, MEMBERS[0]);
+    send_attack(&mut simulation, &list_attacks()[0].1);
+    read_bytes(&mut simulation, MEMBERS[0], END_LSN..END_LSN + 8);
 }
 
 #[test]
