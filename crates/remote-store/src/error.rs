@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use thiserror::Error;
@@ -142,6 +143,9 @@ pub enum StoreError {
     CatalogRefusal(String),
     #[error("cannot access {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
+    /// The failure of a request that several callers have shared.
+    #[error(transparent)]
+    Shared(Arc<Self>),
     #[error(transparent)]
     Catalog(#[from] CatalogError),
     #[error(transparent)]
@@ -155,8 +159,20 @@ impl StoreError {
         Self::CatalogUnavailable("the process is stopping".to_owned())
     }
 
+    /// Returns the error for one caller of a shared request. Callers match on `UnconfirmedAbsence`.
+    #[cfg(feature = "store")]
+    pub(crate) fn from_shared(error: Arc<Self>) -> Self {
+        Arc::try_unwrap(error).unwrap_or_else(|error| match &*error {
+            Self::UnconfirmedAbsence { key } => Self::UnconfirmedAbsence { key: key.clone() },
+            _ => Self::Shared(error),
+        })
+    }
+
     /// Returns whether the same request may succeed later without an operator's action.
     pub fn is_transient(&self) -> bool {
+        if let Self::Shared(error) = self {
+            return error.is_transient();
+        }
         #[cfg(feature = "store")]
         if let Self::Request { .. } = self {
             return true;

@@ -5,7 +5,7 @@
 //! Every refusal rests on an object that the store has returned, or on a confirmed absence.
 
 use std::os::unix::fs::MetadataExt;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use backon::{ConstantBuilder, Retryable};
@@ -139,8 +139,7 @@ pub(crate) struct IdentityState {
     requirement: OnceLock<Option<StoreId>>,
     /// The first identity that has passed. The handle accepts no other.
     accepted: OnceLock<(StoreId, Marker, Fingerprint)>,
-    confirmation: SharedCheck,
-    hedged_confirmation: SharedCheck,
+    marker_read: SharedCheck<Result<(Marker, Fingerprint), Arc<StoreError>>>,
 }
 
 impl RemoteStore {
@@ -232,22 +231,26 @@ impl RemoteStore {
         let Some((_, marker, fingerprint)) = state.accepted.get() else {
             return self.confirm_cluster().await;
         };
-        let check_marker = || async {
-            let (stored_marker, stored_fingerprint) = self.read_existing_marker().await?;
-            (stored_marker == *marker && stored_fingerprint.is_same_object(fingerprint))
-                .then_some(())
-                .ok_or_else(|| {
-                    let reason = "it is not the store on which this process has started";
-                    self.create_identity_error(reason.to_owned())
-                })
+        let read_marker = || {
+            let store = self.clone();
+            let read = async move { store.read_existing_marker().await.map_err(Arc::new) };
+            state.marker_read.run_check(read)
         };
-        let hedged_check = async {
+        let hedged_read = async {
             tokio::time::sleep(HEDGE_DELAY).await;
-            state.hedged_confirmation.run_check(check_marker()).await
+            read_marker().await
         };
-        let result = tokio::select! {
-            result = state.confirmation.run_check(check_marker()) => result,
-            result = hedged_check => result,
+        let stored = tokio::select! {
+            stored = read_marker() => stored,
+            stored = hedged_read => stored,
+        };
+        let result = match stored {
+            Ok(stored) if stored.0 == *marker && stored.1.is_same_object(fingerprint) => Ok(()),
+            Ok(_) => {
+                let reason = "it is not the store on which this process has started";
+                Err(self.create_identity_error(reason.to_owned()))
+            }
+            Err(error) => Err(StoreError::from_shared(error)),
         };
         if let Err(StoreError::WrongIdentity { .. } | StoreError::UnconfirmedAbsence { .. }) =
             result

@@ -2,62 +2,57 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 /// S3 serves 5,500 reads a second of one key, so this admits 137 nodes that all check continuously.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 
-/// The start time of the latest check, and whether it has passed.
-#[derive(Debug, Default)]
-pub(crate) struct SharedCheck(Mutex<Option<(Instant, watch::Receiver<bool>)>>);
+type WeakCheck<T> = WeakShared<BoxFuture<'static, T>>;
 
-enum Role {
-    Leader(Instant, watch::Sender<bool>),
-    Follower(watch::Receiver<bool>),
+/// The start time of the latest check, and that check while a caller awaits it.
+#[derive(Debug)]
+pub(crate) struct SharedCheck<T>(Mutex<(Option<Instant>, Option<WeakCheck<T>>)>);
+
+impl<T> Default for SharedCheck<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
 }
 
-impl SharedCheck {
-    /// Succeeds if a check that starts after this call passes. Each caller of a failed or cancelled
-    /// check runs its own `check`, and so gets its own error.
-    pub(crate) async fn run_check<E>(
-        &self,
-        check: impl Future<Output = Result<(), E>>,
-    ) -> Result<(), E> {
-        match self.choose_role() {
-            Role::Leader(start_time, sender) => {
-                if start_time > Instant::now() {
-                    sleep_until(start_time).await;
-                }
-                check.await.inspect(|()| _ = sender.send(true))
-            }
-            Role::Follower(mut receiver) => {
-                let has_passed = receiver.wait_for(|has_passed| *has_passed).await.is_ok();
-                if has_passed { Ok(()) } else { check.await }
-            }
-        }
-    }
-
-    fn choose_role(&self) -> Role {
-        let mut latest = self.0.lock();
-        let now = Instant::now();
-        let start_time = match &*latest {
-            Some((start_time, receiver)) if now < *start_time => {
-                return Role::Follower(receiver.clone());
-            }
-            Some((start_time, _)) => now.max(*start_time + MIN_CHECK_INTERVAL),
-            None => now,
+impl<T: Clone + Send + Sync + 'static> SharedCheck<T> {
+    /// Returns the result of a check that starts after this call: another caller's, or else `check`.
+    /// It runs while any caller awaits it, so neither a failure nor a cancellation causes a further one.
+    pub(crate) async fn run_check(&self, check: impl Future<Output = T> + Send + 'static) -> T {
+        let shared = {
+            let (latest_time, latest_check) = &mut *self.0.lock();
+            let now = Instant::now();
+            let pending_time = latest_time.filter(|&time| now < time);
+            let pending_check = pending_time.and_then(|_| latest_check.as_ref()?.upgrade());
+            pending_check.unwrap_or_else(|| {
+                let next_time = latest_time.map_or(now, |time| now.max(time + MIN_CHECK_INTERVAL));
+                let start_time = pending_time.unwrap_or(next_time);
+                let delayed_check = async move {
+                    if start_time > now {
+                        sleep_until(start_time).await;
+                    }
+                    check.await
+                };
+                let shared = delayed_check.boxed().shared();
+                (*latest_time, *latest_check) = (Some(start_time), shared.downgrade());
+                shared
+            })
         };
-        let (sender, receiver) = watch::channel(false);
-        *latest = Some((start_time, receiver));
-        Role::Leader(start_time, sender)
+        shared.await
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
     use futures::future::join_all;
     use tokio::time::sleep;
@@ -66,13 +61,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn callers_share_checks_but_none_that_started_before_them() {
-        let (shared, check_count) = (SharedCheck::default(), Cell::new(0));
+        let (shared, check_count) = (SharedCheck::default(), Arc::new(AtomicU32::new(0)));
         let change_time = Instant::now() + Duration::from_millis(510);
         let call = async |milliseconds| {
             sleep(Duration::from_millis(milliseconds)).await;
-            let check = async {
+            let check_count = check_count.clone();
+            let check = async move {
                 let is_unchanged = Instant::now() < change_time;
-                check_count.set(check_count.get() + u32::from(is_unchanged));
+                check_count.fetch_add(1, Relaxed);
                 sleep(Duration::from_millis(100)).await;
                 is_unchanged.then_some(()).ok_or(())
             };
@@ -81,16 +77,17 @@ mod tests {
         let results = join_all((0..1000).map(call)).await;
         assert!(results[..500].iter().all(|has_passed| *has_passed));
         assert!(results[510..].iter().all(|has_passed| !has_passed));
-        assert_eq!(check_count.get(), 21);
+        // The failing half of the second costs as few checks as the passing one.
+        assert_eq!(check_count.load(Relaxed), 41);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn follower_of_a_cancelled_check_runs_its_own() {
+    async fn check_outlives_the_cancellation_of_its_first_caller() {
         let shared = SharedCheck::default();
-        assert_eq!(shared.run_check(async { Ok::<_, ()>(()) }).await, Ok(()));
-        let leader = shared.run_check(std::future::pending::<Result<(), ()>>());
-        let leader = tokio::time::timeout(MIN_CHECK_INTERVAL * 2, leader);
-        let (_, result) = tokio::join!(biased; leader, shared.run_check(async { Err("own") }));
-        assert_eq!(result, Err("own"));
+        assert_eq!(shared.run_check(async { "earlier" }).await, "earlier");
+        let first = shared.run_check(sleep(MIN_CHECK_INTERVAL * 4).map(|()| "first"));
+        let first = tokio::time::timeout(MIN_CHECK_INTERVAL * 2, first);
+        let (first, second) = tokio::join!(biased; first, shared.run_check(async { "second" }));
+        assert_eq!((first.ok(), second), (None, "first"));
     }
 }
