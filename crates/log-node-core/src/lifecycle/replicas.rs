@@ -142,6 +142,7 @@ impl Replica {
             last_writer_time: context.now,
             peer_promised_term: Default::default(),
             gap: None,
+            held_appends: None,
             catch_up: None,
             streams: Streams::new(context.now, metadata.stream_claim),
             uploader: Uploader::new(context, metadata.uploaded_lsn, metadata.lease),

@@ -21,6 +21,7 @@ use crate::archive::partial::ArchiveState;
 use crate::archive::uploader::Uploader;
 use crate::lifecycle::hibernating_replica::Activity;
 use crate::replication::catch_up::CatchUp;
+use crate::replication::resends::HeldAppends;
 use crate::replication::writer_requests::Gap;
 use crate::streaming::streams::Streams;
 
@@ -72,6 +73,7 @@ pub(crate) struct Replica {
     /// The highest term that a peer is known to have promised.
     pub(crate) peer_promised_term: Term,
     pub(crate) gap: Option<Box<Gap>>,
+    pub(crate) held_appends: Option<Box<HeldAppends>>,
     pub(crate) catch_up: Option<Box<CatchUp>>,
 
     pub(crate) streams: Streams,
@@ -100,6 +102,7 @@ impl Replica {
 
     pub(crate) fn handle_synced(&mut self, context: &mut Context) {
         self.log.finish_batch(context, self.acceptor.end_lsn);
+        self.release_held_appends(context);
         self.serve_committed(context);
     }
 
@@ -127,6 +130,7 @@ impl Replica {
             || self.reconciliation.is_some()
             || self.alarm.is_some()
             || self.gap.is_some()
+            || self.held_appends.is_some()
             || self.has_incomplete_seal()
             || self.catch_up.is_some()
             || self.has_due_comparison()

@@ -12,6 +12,7 @@ pub(crate) mod fetches;
 mod fetching;
 mod offloaded_prefix;
 mod progress;
+pub(crate) mod resends;
 mod silent_writer;
 pub(crate) mod state_transfer;
 mod tail_recovery;

@@ -110,12 +110,27 @@ impl Replica {
         session: SessionId,
         append: Append,
     ) -> Result<(), Refusal> {
-        let Append {
+        self.check_append(context, session, &append)?;
+        let is_resend = append.lsn < self.acceptor.end_lsn && !append.data.is_empty();
+        if is_resend || self.held_appends.is_some() {
+            return self.hold_append(context, session, append);
+        }
+        self.accept_append(context, session, append)
+    }
+
+    #[inline]
+    pub(super) fn check_append(
+        &self,
+        context: &mut Context,
+        session: SessionId,
+        append: &Append,
+    ) -> Result<(), Refusal> {
+        let &Append {
             membership_version,
             term,
             lsn,
             commit_lsn,
-            data,
+            ref data,
         } = append;
         self.admit_writer(context, membership_version, term, data.is_empty())?;
         self.acceptor.check_append(term)?;
@@ -142,7 +157,25 @@ impl Replica {
                 "commit_lsn {commit_lsn} leaves more than {MAX_HISTORY_LENGTH} terms uncommitted"
             )));
         }
-        let end_lsn = self.acceptor.end_lsn;
+        Ok(())
+    }
+
+    /// `append` has passed [`Self::check_append`], and its overlap with the log has matched.
+    #[inline]
+    pub(super) fn accept_append(
+        &mut self,
+        context: &mut Context,
+        session: SessionId,
+        append: Append,
+    ) -> Result<(), Refusal> {
+        let Append {
+            term,
+            lsn,
+            commit_lsn,
+            data,
+            ..
+        } = append;
+        let (end_lsn, data_end_lsn) = (self.acceptor.end_lsn, lsn + data.len() as u64);
         // Peers can supply only what is committed, adopted, or was sent to this replica before.
         if lsn > end_lsn && lsn > commit_lsn.max(self.get_announced_lsn()) {
             return Err(Refusal::LsnGap { lsn, end_lsn });
@@ -218,6 +251,7 @@ impl Replica {
     /// Forgets the writer, whose term or membership version no longer applies.
     pub(crate) fn detach_writer(&mut self, context: &mut Context) {
         self.report_gap(context);
+        self.refuse_held_appends(context, Refusal::NotElected);
         self.writer_session = None;
         let byte_count = self.gap.take().map_or(0, |gap| gap.chunks.get_byte_count());
         context

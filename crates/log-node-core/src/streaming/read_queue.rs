@@ -44,6 +44,8 @@ pub(crate) enum ReadPurpose {
     Fetch {
         log_version: u64,
     },
+    /// The bytes that a writer has sent again. No response carries them.
+    Resend(TaskId),
 }
 
 #[derive(Debug)]

@@ -151,6 +151,9 @@ impl Replica {
                 self.deliver_read(context, read, data);
                 self.advance_streams(context);
             }
+            Err(error) if let ReadPurpose::Resend(task) = read.purpose => {
+                self.finish_resend_read(context, task, Err(error))
+            }
             // The bytes were trimmed or offloaded during the read, and are now elsewhere.
             Err(_) if self.plan_read(read.get_admitted_range()) != *plan => {
                 self.queue_read(context, read)
@@ -269,6 +272,7 @@ impl Replica {
                 };
                 context.send_reply(read.session, read.timeline, ReplyBody::Read(reply));
             }
+            ReadPurpose::Resend(task) => self.finish_resend_read(context, task, Ok(data)),
             ReadPurpose::Fetch { log_version } => {
                 // The bytes that remain belong to the log of the history in the reply. The peer
                 // adopts that history first, and ignores them unless its log then reaches them.
@@ -328,6 +332,8 @@ pub(crate) fn refuse_read(context: &mut Context, read: &PendingRead, refusal: Re
         }
         ReadPurpose::Client { request_id } => RequestTag::Read(request_id),
         ReadPurpose::Fetch { .. } => RequestTag::Fetch,
+        // The replica's removal has refused the append.
+        ReadPurpose::Resend(_) => return,
     };
     context.send_refusal(read.session, read.timeline, tag, refusal);
 }
