@@ -38,7 +38,8 @@ pub struct LogNodeSettings {
     #[arg(long)]
     pub allow_volatile_data: bool,
     /// Serves from an intact disk at once after a reboot. Set it only if no snapshot or rollback can
-    /// restore the disk, as with local NVMe: an old disk could then lose acknowledged data
+    /// restore the disk, as with local NVMe: an old disk could then lose acknowledged data. It adds
+    /// a synchronous write to each batch, and must be set before the reboot
     // It lets timelines commit after a reboot beside a dead node or without the store. It is off,
     // because no node can tell a block-level snapshot from a power loss. See `journal/trusted-reboots.md`.
     #[arg(long)]

@@ -135,10 +135,16 @@ pub(crate) async fn recover_node(
     if settings.trust_disk_after_reboot
         && verification == DiskVerification::Rebooted
         && requests.all(|&(_, requested)| requested <= generation)
-        && store.resume_generation()?
     {
-        tracing::info!("trusting data_directory after a reboot");
-        verification = DiskVerification::Verified;
+        if let Some(cause) = store.resume_generation()? {
+            tracing::warn!(
+                cause,
+                "trust_disk_after_reboot does not apply to data_directory"
+            );
+        } else {
+            tracing::info!("trusting data_directory after a reboot");
+            verification = DiskVerification::Verified;
+        }
     }
     if verification != DiskVerification::Verified && guard.is_disk_outdated().await {
         tracing::warn!("data_directory is an old copy, because it had saved a later write counter");
@@ -388,6 +394,7 @@ fn build_store_settings(settings: &LogNodeSettings, cluster: ClusterId) -> LogSt
         cluster,
         node: settings.fleet.id,
         disk_budget_bytes: settings.measure_max_log_bytes(),
+        records_log_end: settings.trust_disk_after_reboot,
         file_system: Arc::new(OsFileSystem),
     }
 }

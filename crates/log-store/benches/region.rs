@@ -112,6 +112,7 @@ fn open_store(arguments: &Arguments, directory: &Path) -> Result<LogStore> {
         cluster: 1.into(),
         node: NodeId(1),
         disk_budget_bytes: arguments.disk_budget.0,
+        records_log_end: false,
         file_system: Arc::new(OsFileSystem),
     })?;
     store.raise_format_level(FormatLevel(arguments.format_level));

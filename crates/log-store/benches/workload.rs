@@ -195,6 +195,7 @@ fn open_store(arguments: &Arguments, directory: &Path, node: NodeId) -> Result<L
         cluster: 1.into(),
         node,
         disk_budget_bytes: arguments.disk_budget.0,
+        records_log_end: false,
         file_system: Arc::new(OsFileSystem),
     })?;
     if recovery.verification != Verification::Verified {

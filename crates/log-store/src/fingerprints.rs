@@ -84,9 +84,14 @@ impl Directory {
         }
     }
 
-    /// Returns whether [`Self::find_copied_file`] can recognize a copy.
+    /// Returns whether [`Self::find_copied_file`] can recognize a copy. Inode numbers alone cannot,
+    /// because the record returns to an earlier one once the file system reuses it.
     pub(crate) fn has_fingerprints(&self) -> Result<bool, StoreError> {
-        Ok(self.read_fingerprints()?.is_some())
+        let Some(record) = self.read_fingerprints()? else {
+            return Ok(false);
+        };
+        let fingerprint = self.read_origin(RECORD_NAME)?.fingerprint;
+        Ok(record.own_fingerprint.birth_time.is_some() && fingerprint.birth_time.is_some())
     }
 
     /// Returns the name of a file that is provably a copy. `boot` is that of the manifest.

@@ -19,6 +19,7 @@
 //!     cluster: 1.into(),
 //!     node: NodeId(1),
 //!     disk_budget_bytes: 1 << 30,
+//!     records_log_end: false,
 //!     file_system: Arc::new(OsFileSystem),
 //! })?;
 //! if recovery.verification != Verification::Verified {
@@ -46,6 +47,7 @@ mod file_system;
 mod fingerprints;
 mod frame;
 mod index;
+mod log_end;
 mod log_files;
 mod log_writer;
 mod manifest;
@@ -54,6 +56,7 @@ mod manifest_parts;
 mod manifest_repair;
 mod marker;
 mod merger;
+mod parity;
 mod policy;
 mod reader;
 mod recovery;

@@ -3,6 +3,7 @@
 //! The manifest's own file has the recent [entries](crate::manifest_entry), and lists the
 //! [parts](crate::manifest_parts) that have the others. At format level 1 it has no parts.
 
+use std::cell::OnceCell;
 use std::path::Path;
 use std::{fmt, io};
 
@@ -17,7 +18,7 @@ use crate::index::{Index, LogCursor};
 use crate::manifest_entry::{Entry, StoredExtents, Update, merge_sequences, to_pieces};
 use crate::manifest_parts::Part;
 use crate::timeline::{FileState, Location, Timeline};
-use crate::{FileSystem, OsFileSystem, StoreError};
+use crate::{Corruption, FileSystem, OsFileSystem, StoreError};
 
 pub(crate) const IDENTITY_NAME: &str = "identity";
 pub(crate) const MANIFEST_NAME: &str = "manifest";
@@ -199,6 +200,8 @@ pub(crate) struct Manifest {
     /// The metadata of the timeline in each slot of `index`.
     pub(crate) metadata: Vec<Bytes>,
     pub(crate) recent_entries: Bytes,
+    /// The damage of a part that its parity has restored.
+    pub(crate) corruption: Option<Corruption>,
 }
 
 impl Manifest {
@@ -206,7 +209,10 @@ impl Manifest {
     pub(crate) fn load(directory: &Directory, envelope: &Envelope) -> Result<Self, StoreError> {
         let mut manifest = Self::decode(envelope).ok_or(StoreError::MalformedManifest)?;
         let parts = manifest.index.manifest_parts.clone();
-        let sequences = parts.iter().map(|part| part.read_pieces(directory));
+        let corruption = OnceCell::new();
+        let sequences = parts
+            .iter()
+            .map(|part| part.restore_pieces(directory, &corruption));
         let recent_entries = to_pieces(manifest.recent_entries.clone());
         merge_sequences(sequences.chain([recent_entries]), |entry, encoded| {
             let is_added =
@@ -214,6 +220,7 @@ impl Manifest {
             is_added.then_some(()).ok_or(StoreError::MalformedManifest)
         })?;
         manifest.index.timelines.finish_loading();
+        manifest.corruption = corruption.into_inner();
         Ok(manifest)
     }
 
@@ -240,6 +247,7 @@ impl Manifest {
             },
             metadata: Vec::new(),
             recent_entries,
+            corruption: None,
         })
     }
 

@@ -1,22 +1,24 @@
 //! The files that hold the manifest's older entries, and the merges that keep them few.
 
+use std::cell::OnceCell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::block::{BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE};
+use crate::block::{BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE, get_block_range};
 use crate::directory::{Directory, OutputFile, ReadRequest, ReadWindow};
 use crate::manifest_entry::{Pieces, merge_sequences};
 use crate::merger::Merger;
+use crate::parity::Parity;
 use crate::run_writer::{WRITE_BLOCK_COUNT, yield_disk};
 use crate::shared::Shared;
-use crate::{OpenMode, StoreError};
+use crate::{Corruption, OpenMode, StoreError};
 
 const READ_SIZE: usize = WRITE_BLOCK_COUNT * PAYLOAD_SIZE;
 
-/// A file whose payload is one sequence of entries.
+/// A file whose payload is one sequence of entries of `length` bytes, and then its [parity](crate::parity).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub(crate) key: FileKey,
@@ -38,11 +40,33 @@ impl Part {
             Ok(Bytes::from(piece))
         }))
     }
+
+    /// Like [`Self::read_pieces`], but restores corrupt blocks from the parity, and then sets `corruption`.
+    pub(crate) fn restore_pieces<'a>(
+        self,
+        directory: &'a Directory,
+        corruption: &'a OnceCell<Corruption>,
+    ) -> Pieces<'a> {
+        let pieces = self.read_pieces(directory).zip((0..).step_by(READ_SIZE));
+        Box::new(pieces.map(move |(piece, offset)| {
+            let Err(StoreError::Corrupt(cause)) = piece else {
+                return piece;
+            };
+            _ = corruption.set(cause);
+            let (range, mut piece) = (offset..self.length.min(offset + READ_SIZE), Vec::new());
+            for index in get_block_range(&range) {
+                piece.extend(self.restore_block(directory, index)?);
+            }
+            piece.truncate(range.len());
+            Ok(piece.into())
+        }))
+    }
 }
 
 pub(crate) struct PartSink<'a> {
     shared: &'a Shared,
     file: OutputFile,
+    parity: Parity,
     /// When the work since the last pause began. `None` if there are no pauses.
     work_start: Option<Instant>,
 }
@@ -54,6 +78,7 @@ impl BlockSink for PartSink<'_> {
 
     fn write_blocks(&mut self, blocks: &mut [u8]) -> Result<usize, StoreError> {
         let size = self.file.write_blocks(blocks)?;
+        self.parity.add_blocks(&blocks[..size]);
         if let Some(work_start) = &mut self.work_start
             && !self.shared.is_closing.load(Relaxed)
         {
@@ -77,9 +102,13 @@ pub(crate) fn write_part(
     let mut writer = BlockWriter::new(PartSink {
         shared,
         file: OutputFile::open(&shared.directory, key, OpenMode::WriteDirect, u64::MAX)?,
+        parity: Parity::default(),
         work_start: is_paced.then(Instant::now),
     });
     let result = write_entries(&mut writer).and_then(|length| {
+        writer.flush_blocks()?;
+        let parity = std::mem::take(&mut writer.sink.parity);
+        writer.write_payload(&parity.payload)?;
         writer.flush_blocks()?;
         writer.sink.file.sync_data()?;
         Ok(Part { key, length })

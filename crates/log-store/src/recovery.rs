@@ -297,6 +297,14 @@ impl Scanner<'_> {
             return Ok(UnverifiedReason::Corrupt(corruption));
         }
         let sequence = cursor.sequence + 1;
+        if self.directory.read_log_end(cursor)? >= Some(sequence) {
+            return Ok(UnverifiedReason::Corrupt(Corruption {
+                path: self
+                    .directory
+                    .get_path(FileId::Log(cursor.get_file_number())),
+                cause: format!("frame {sequence} was confirmed, but is not valid"),
+            }));
+        }
         match self.has_frame_fragment(cursor) {
             Ok(false) => Ok(UnverifiedReason::MissingMarker),
             Ok(true) => Ok(UnverifiedReason::IncompleteFrame { sequence }),

@@ -76,6 +76,7 @@ impl Scrubber {
         // Only this thread begins a repair, or otherwise makes a part obsolete.
         if let Some(part) = parts.iter().find(|part| part.key.id == id) {
             let mut start_time = Instant::now();
+            let part = part.include_parity(&shared.directory);
             return part.read_pieces(&shared.directory).try_for_each(|piece| {
                 yield_disk(start_time);
                 start_time = Instant::now();

@@ -19,6 +19,7 @@ use crate::debt::BACKLOG_PERCENT_RANGE;
 use crate::directory::Directory;
 use crate::frame::{MAX_BATCH_BYTES, encode_prefix};
 use crate::index::LogCursor;
+use crate::log_end::LogEndWriter;
 use crate::log_writer::LogWriter;
 use crate::manifest::{Boot, IDENTITY_NAME, Manifest, encode_envelope};
 use crate::marker::Marker;
@@ -46,6 +47,8 @@ pub struct LogStoreSettings {
     /// Determines the file sizes and how eagerly space is reclaimed. The caller keeps within it by
     /// limiting its appends: the store refuses no batch on account of it.
     pub disk_budget_bytes: u64,
+    /// Lets the next start call [`LogStore::resume_generation`], for a second synchronous write in each batch.
+    pub records_log_end: bool,
     /// [`OsFileSystem`](crate::OsFileSystem) outside tests.
     pub file_system: Arc<dyn FileSystem>,
 }
@@ -58,6 +61,9 @@ pub struct LogStore {
     pub(crate) merger: Arc<Mutex<Merger>>,
     /// `None` until an unverified store begins a generation.
     log_writer: Option<LogWriter>,
+    records_log_end: bool,
+    /// Present once a boot with `records_log_end` has begun.
+    log_end_writer: Option<LogEndWriter>,
     incarnation: Incarnation,
     /// False in tests that need a deterministic order of I/O calls.
     has_background_thread: bool,
@@ -93,6 +99,7 @@ impl LogStore {
             file_system,
             cluster,
             node,
+            records_log_end,
             ..
         } = settings;
         if runtime_directory.starts_with(&path) {
@@ -114,7 +121,11 @@ impl LogStore {
             mut index,
             metadata,
             recent_entries,
+            corruption,
         } = manifest;
+        if let Some(corruption) = corruption {
+            index.begin_manifest_repair(&corruption);
+        }
         index.has_deletion |= directory.has_erasure_flag()?;
         match verification {
             Verification::Verified => {}
@@ -142,6 +153,8 @@ impl LogStore {
             merger: Arc::new(Mutex::new(merger)),
             shared,
             log_writer: None,
+            records_log_end,
+            log_end_writer: None,
             incarnation: boot.incarnation,
             has_background_thread,
             threads: None,
@@ -228,21 +241,32 @@ impl LogStore {
     }
 
     /// Continues the disk's generation as after a warm restart, because the caller knows that the
-    /// disk is no old copy. Returns false if no fingerprints support that.
+    /// disk is no old copy. If the disk cannot show that it is intact, returns the cause instead.
     ///
     /// The store must be unverified only for [`UnverifiedReason::MissingMarker`].
-    pub fn resume_generation(&mut self) -> Result<bool, StoreError> {
+    pub fn resume_generation(&mut self) -> Result<Option<&'static str>, StoreError> {
         assert!(
             self.log_writer.is_none(),
             "resume_generation requires an unverified store"
         );
-        if !self.shared.directory.has_fingerprints()? {
-            return Ok(false);
+        let (directory, cursor) = (
+            &self.shared.directory,
+            self.shared.state.lock().index.cursor,
+        );
+        if !directory.has_fingerprints()? {
+            return Ok(Some(
+                "it has no fingerprints with birth times, so a copy would pass for it",
+            ));
+        }
+        if directory.read_log_end(cursor)?.is_none() {
+            return Ok(Some(
+                "its last process has left no valid record of the log's end",
+            ));
         }
         let generation = self.incarnation.generation;
         self.begin_boot(generation)
             .inspect_err(|error| self.shared.record_failure(error))?;
-        self.validate_marker(generation).map(|()| true)
+        self.validate_marker(generation).map(|()| None)
     }
 
     /// Ends an unverified start.
@@ -372,6 +396,9 @@ impl LogStore {
             return Err(StoreError::InvalidBatch(cause));
         }
         log_writer.write_frame(header.length, &prefix, &operations)?;
+        if let Some(writer) = &mut self.log_end_writer {
+            writer.write_sequence(sequence)?;
+        }
         self.unterminated_time = (!operations.is_empty()).then(Instant::now);
 
         let mut state = state.lock();
@@ -451,6 +478,9 @@ impl LogStore {
         compactor.write_checkpoint()?;
         state.lock().get_marker().set_sequence(cursor.sequence);
         compactor.write_fingerprints()?;
+        if self.records_log_end {
+            self.log_end_writer = Some(LogEndWriter::create(self.shared.clone(), cursor)?);
+        }
         self.incarnation = incarnation;
         self.log_writer = Some(log_writer);
         unused_logs

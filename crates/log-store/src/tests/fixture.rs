@@ -24,6 +24,7 @@ pub(super) fn build_settings(directory: &Path) -> LogStoreSettings {
         cluster: 1.into(),
         node: NodeId(1),
         disk_budget_bytes: 32 << 20,
+        records_log_end: false,
         file_system: Arc::new(OsFileSystem),
     }
 }

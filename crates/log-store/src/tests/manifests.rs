@@ -193,8 +193,8 @@ fn running_store_replaces_a_damaged_part_and_loses_nothing() {
 }
 
 #[test]
-fn damaged_part_without_a_repairer_or_at_a_start_leaves_the_disk_empty() {
-    for (kind, is_merged) in (0..3).flat_map(|kind| [(kind, false), (kind, true)]) {
+fn truncated_or_missing_part_without_a_repairer_or_at_a_start_leaves_the_disk_empty() {
+    for (kind, is_merged) in (1..3).flat_map(|kind| [(kind, false), (kind, true)]) {
         let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
         damage_part(&fixture, kind);
         if is_merged {
@@ -208,6 +208,49 @@ fn damaged_part_without_a_repairer_or_at_a_start_leaves_the_disk_empty() {
         ));
         assert!(fixture.model.timelines.is_empty());
         assert_eq!(count_parts(&fixture), 0);
+    }
+}
+
+#[test]
+fn start_restores_a_damaged_range_of_a_part_and_then_replaces_the_part() {
+    for (offset, byte_count, is_merged) in [
+        (300_000, 1, true),
+        (0, 64 << 10, false),
+        (240 << 10, 64 << 10, false),
+    ] {
+        let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
+        let mut damaged_name = String::new();
+        edit_files(&fixture, |files| {
+            let part = files
+                .iter_mut()
+                .find(|(name, _)| name.ends_with(".manifest"));
+            let (name, data) = part.unwrap();
+            data[offset..][..byte_count]
+                .iter_mut()
+                .for_each(|byte| *byte ^= 1);
+            damaged_name.clone_from(name);
+        });
+        if is_merged {
+            assert!(merge_all_parts(&mut fixture).is_err());
+        }
+        let expected = fixture.model.clone();
+        fixture.recover_store();
+        assert!(fixture.model == expected, "the start has lost timelines");
+        // A start during the rewrite restores the part again.
+        for max_count in [1000, usize::MAX] {
+            fixture.assert_verified_restart();
+            let timelines =
+                (fixture.get_store().create_repairer()).take_missing_metadata(max_count);
+            let operations = Vec::from_iter(timelines.into_iter().map(|timeline| {
+                let metadata = fixture.model.timelines[&timeline].metadata.clone();
+                WriteOperation::SetMetadata { timeline, metadata }
+            }));
+            fixture.write_batch(operations);
+            fixture.finish_compaction(Activity::Busy);
+        }
+        fixture.assert_power_loss_recovery();
+        let files = fixture.file_system.lock_disk().take_snapshot();
+        assert!(!files.contains_key(&damaged_name));
     }
 }
 

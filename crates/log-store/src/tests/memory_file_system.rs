@@ -55,6 +55,7 @@ pub(super) struct Disk {
     synced_entries: BTreeMap<String, Inode>,
     unsynced_changes: Vec<DirectoryChange>,
     pub(super) fault: Fault,
+    pub(super) has_birth_times: bool,
     pub(super) call_count: u64,
     pub(super) sync_count: u64,
     pub(super) read_bytes: u64,
@@ -279,11 +280,12 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn read_origin(&self, path: &Path) -> io::Result<FileOrigin> {
-        let inode = self.begin_call()?.find_inode(path)?.lock().inode_number;
+        let disk = self.begin_call()?;
+        let inode = disk.find_inode(path)?.lock().inode_number;
         Ok(FileOrigin {
             fingerprint: FileFingerprint {
                 inode,
-                birth_time: None,
+                birth_time: disk.has_birth_times.then(Default::default),
             },
             is_content_older_than_inode: false,
         })

@@ -13,6 +13,7 @@ mod manifests;
 mod memory_file_system;
 mod model;
 mod space;
+mod trusted_reboots;
 mod unreadable_blocks;
 mod verification;
 

@@ -90,6 +90,7 @@ pub(crate) fn open_store(directory: &Path) -> (LogStore, Recovery) {
         cluster: 1.into(),
         node: NodeId(1),
         disk_budget_bytes: 32 << 20,
+        records_log_end: false,
         file_system: Arc::new(OsFileSystem),
     })
     .unwrap()
