@@ -1,9 +1,8 @@
 //! When a stored object counts, and what a process does when its store contradicts it.
 //!
 //! `uploaded_lsn` and `page_durable_lsn` are facts about one store, and an exact copy of that store has
-//! the same identity. So a manifest, a run or a write counter counts only once log nodes other than its
-//! writer have found it in their own stores. A segment needs no such round, because each replica compares
-//! it with its own bytes before it trims them.
+//! the same identity. So a segment, a manifest, a run or a write counter counts only once log nodes other
+//! than its writer have found it in their own stores.
 
 use std::time::Duration;
 

@@ -113,6 +113,8 @@ pub enum Action {
         task: TaskId,
         plan: ReadPlan,
         mode: ArchiveMode,
+        /// Other log nodes must find the objects too, because they will be the bytes' only copy.
+        needs_confirmation: bool,
     },
     /// Run [`walbroker_core::partial_segments::sweep_partials`].
     SweepPartials {

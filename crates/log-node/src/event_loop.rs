@@ -416,9 +416,13 @@ impl EventLoop {
                     storage.compare_segment(plan, segment, digests, may_delegate)
                 })
             }
-            Action::Archive { task, plan, mode } => {
-                self.start_task(|storage| storage.archive_range(task, plan, mode))
-            }
+            Action::Archive {
+                task,
+                plan,
+                mode,
+                needs_confirmation,
+            } => self
+                .start_task(|storage| storage.archive_range(task, plan, mode, needs_confirmation)),
             Action::SweepPartials {
                 timeline,
                 segment_size,

@@ -10,6 +10,7 @@ use walbroker_core::partial_segments::{
     self, ArchiveMode, ArchiveOutcome, PartialRead, PartialStore,
 };
 use walbroker_core::storage::MAX_PUT_DELAY;
+use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{Lsn, SegmentSize, TimelineId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,7 +28,7 @@ pub struct PartialSegments<'a> {
     store: &'a RemoteStore,
     timeline: TimelineId,
     segment_size: SegmentSize,
-    /// Whether other nodes must confirm each object that is read, as for a segment.
+    /// Whether other nodes must confirm each object that is read or created, as for a segment.
     needs_confirmation: bool,
     /// The committed bytes that are being archived, and their start.
     own_bytes: Option<(Lsn, &'a Bytes)>,
@@ -63,6 +64,14 @@ pub(crate) fn ignore_unreadable<T>(result: Result<T, StoreError>) -> Result<Opti
 }
 
 impl PartialSegments<'_> {
+    /// With `needs_confirmation`, [`Self::archive_range`] fails unless other nodes find each object on which it relies.
+    pub fn with_confirmation(self, needs_confirmation: bool) -> Self {
+        Self {
+            needs_confirmation,
+            ..self
+        }
+    }
+
     /// Runs [`partial_segments::archive_range`]. What it has found stored survives a power loss.
     pub async fn archive_range(
         &self,
@@ -100,11 +109,7 @@ impl PartialSegments<'_> {
     /// Runs [`partial_segments::read_range`], and returns [`StoreError::NotFound`] if a byte is missing.
     pub async fn read_range(&self, range: Range<Lsn>) -> Result<Bytes, StoreError> {
         let key = format_partial_key(self.timeline, &range);
-        let partials = Self {
-            needs_confirmation: true,
-            ..*self
-        };
-        partial_segments::read_range(&partials, range)
+        partial_segments::read_range(&self.with_confirmation(true), range)
             .await?
             .ok_or(StoreError::NotFound { key })
     }
@@ -145,30 +150,52 @@ impl PartialSegments<'_> {
             self.store.read_digest(&key, end_offset + TRAILER_BYTES)
         )?;
         let confirmation = self.store.get_segment_confirmation();
-        confirmation
-            .confirm_segment(ObjectReference { key, digest })
-            .await?;
+        let object = ObjectReference { key, digest };
+        match self.own_bytes {
+            // The caller compares the content itself, and needs to know where it is stored.
+            Some(_) => confirmation.require_peer_match(object).await?,
+            None => confirmation.confirm_segment(object).await?,
+        }
         Ok(data)
     }
 
     async fn put_partial(&self, range: Range<Lsn>, data: Bytes) -> Result<bool, StoreError> {
         let key = format_partial_key(self.timeline, &range);
-        let encoded = run_blocking({
+        let (encoded, checksum) = run_blocking({
             let (key, data) = (key.clone(), data.clone());
             move || {
                 let mut encoded = encode_blocks(&key, &data);
-                encoded.extend(xxh3_64(&data).to_le_bytes());
-                Bytes::from(encoded)
+                let checksum = xxh3_64(&data);
+                encoded.extend(checksum.to_le_bytes());
+                (Bytes::from(encoded), checksum)
             }
         })
         .await;
-        match self.store.create_object(&key, encoded.clone()).await {
-            Err(StoreError::Mismatch { .. }) => {}
-            result => return result.map(|_| true),
+        let digest = ObjectDigest {
+            byte_count: encoded.len() as u64,
+            checksum,
+        };
+        let is_stored = match self.store.create_object(&key, encoded.clone()).await {
+            Err(StoreError::Mismatch { .. }) => self.replace_partial(range, data, encoded).await?,
+            result => result.map(|_| true)?,
+        };
+        if is_stored && self.needs_confirmation {
+            let confirmation = self.store.get_segment_confirmation();
+            (confirmation.require_peer_match(ObjectReference { key, digest })).await?;
         }
-        // Only an object that fails its own checksums is replaced.
-        let object = range.clone();
-        match self.read_partial(PartialRead { object, range }).await {
+        Ok(is_stored)
+    }
+
+    /// Stores `encoded` over the object of `range`, unless that is intact and differs from `data`.
+    async fn replace_partial(
+        &self,
+        range: Range<Lsn>,
+        data: Bytes,
+        encoded: Bytes,
+    ) -> Result<bool, StoreError> {
+        let key = format_partial_key(self.timeline, &range);
+        let (object, partials) = (range.clone(), self.with_confirmation(false));
+        match partials.read_partial(PartialRead { object, range }).await {
             Ok(stored) if stored == data => {}
             Err(StoreError::Corrupt { .. }) => {}
             result => return result.map(|_| false),
@@ -272,5 +299,12 @@ mod tests {
         assert!(matches!(result, Err(StoreError::Mismatch { .. })));
         let result = different.read_range(range).await;
         assert!(matches!(result, Err(StoreError::Unverified { .. })));
+
+        // Equal bytes do not show that the store is the cluster's.
+        for (lsn, mode) in [(0, ArchiveMode::Prefix), (4, ArchiveMode::Create)] {
+            let partials = creator.with_confirmation(true);
+            let result = partials.archive_range(Lsn(lsn), "abcd".into(), mode).await;
+            assert!(matches!(result, Err(StoreError::Unverified { .. })));
+        }
     }
 }

@@ -14,27 +14,54 @@ const MAX_CONFIRMED_COUNT: usize = 4096;
 type ConfirmSegment =
     Box<dyn Fn(ObjectReference) -> BoxFuture<'static, Result<(), StoreError>> + Send + Sync>;
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Evidence {
+    /// The content equals this process's committed bytes, but may be only in a copy of the store.
+    OwnBytes,
+    PeerMatch,
+}
+
 /// By key and checksum.
-type ConfirmedSegments = Cache<(String, u64), ()>;
+type ConfirmedSegments = Cache<(String, u64, Evidence), ()>;
 
 #[derive(Default)]
 pub(crate) struct SegmentConfirmation(OnceLock<(ConfirmSegment, ConfirmedSegments)>);
 
 impl SegmentConfirmation {
-    /// The concurrent and later reads of one content share one confirmation.
+    /// Succeeds if the content of `object` may be served.
     pub(crate) async fn confirm_segment(&self, object: ObjectReference) -> Result<(), StoreError> {
+        let key = (
+            object.key.clone(),
+            object.digest.checksum,
+            Evidence::OwnBytes,
+        );
+        match self.0.get() {
+            Some((_, confirmed)) if confirmed.get(&key).is_some() => Ok(()),
+            _ => self.require_peer_match(object).await,
+        }
+    }
+
+    /// Succeeds if other nodes find `object`. Concurrent and later calls for one content share a match.
+    pub(crate) async fn require_peer_match(
+        &self,
+        object: ObjectReference,
+    ) -> Result<(), StoreError> {
         let Some((confirm_segment, confirmed)) = self.0.get() else {
             return Ok(());
         };
-        let key = (object.key.clone(), object.digest.checksum);
+        let key = (
+            object.key.clone(),
+            object.digest.checksum,
+            Evidence::PeerMatch,
+        );
         let confirmation = async { confirm_segment(object).await };
         confirmed.get_or_insert_async(&key, confirmation).await
     }
 
-    /// Exempts a content that this process has compared with its own committed bytes.
+    /// Exempts the reads of a content that this process has compared with its own committed bytes.
     pub(crate) fn record_known_content(&self, key: String, checksum: u64) {
         if let Some((_, confirmed)) = self.0.get() {
-            confirmed.insert((key, checksum), ());
+            confirmed.insert((key, checksum, Evidence::OwnBytes), ());
         }
     }
 }

@@ -34,7 +34,10 @@ impl Simulation {
         use StoreRequest::*;
         let is_relocated = self.world.relocated_processes.contains_key(&process);
         let (reply, duration) = match request {
-            VerifySegment(..) => self.confirm_identity(process),
+            VerifySegment(..) => match self.confirm_identity(process) {
+                (StoreReply::Success, _) => self.verify_object(process),
+                failure => failure,
+            },
             VerifyManifest(..) => self.verify_object(process),
             DelegateComparison(timeline, segment, ref data) => {
                 match self.world.store.segments.get(&(timeline, segment)) == Some(data) {

@@ -1,5 +1,6 @@
 //! Scripted schedules for orders of events that the simulation reaches rarely or never.
 
+mod archival;
 mod catalog;
 mod comparison;
 mod consumer_changes;
@@ -20,6 +21,7 @@ mod offloads;
 mod postgres_writers;
 mod previous_disks;
 mod read_pipelining;
+mod resends;
 mod silent_writer;
 mod slow_reads;
 mod slow_writes;

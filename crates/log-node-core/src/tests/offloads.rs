@@ -9,7 +9,11 @@ use walbroker_core::{Lsn, MembershipVersion, SegmentIndex, Term};
 use super::fixture::*;
 use crate::{Action, Completion, Event, ReadPart, SessionId, WrittenSegment};
 
-fn commit_range(cluster: &mut Cluster, sessions: [SessionId; 3], range: std::ops::Range<u64>) {
+pub(super) fn commit_range(
+    cluster: &mut Cluster,
+    sessions: [SessionId; 3],
+    range: std::ops::Range<u64>,
+) {
     for (lsn, byte_count) in [(range.start, range.end - range.start), (range.end, 0)] {
         for session in sessions {
             let append = Append {
@@ -43,7 +47,14 @@ fn offload_frees_no_byte_that_a_running_upload_reads() {
     commit_range(&mut cluster, sessions, 900..1024);
     cluster.run_millis(500);
     let [
-        (_, Action::Archive { task, .. }),
+        (
+            _,
+            Action::Archive {
+                task,
+                needs_confirmation: true,
+                ..
+            },
+        ),
         (_, Action::Upload { plan, .. }),
     ] = &cluster.store_actions[..]
     else {

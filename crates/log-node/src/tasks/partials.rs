@@ -28,10 +28,12 @@ impl Storage {
         task: TaskId,
         plan: ReadPlan,
         mode: ArchiveMode,
+        needs_confirmation: bool,
     ) -> Completion {
         self.reader = self.reader.without_read_ahead();
         let (timeline, start_lsn) = (plan.timeline, plan.range.start);
         let partials = self.remote.get_partials(timeline, plan.segment_size);
+        let partials = partials.with_confirmation(needs_confirmation);
         let archive = async {
             let data = self.read_or_fetch_range(plan).await?;
             // The reads can outlast the sweeps that follow a deletion.

@@ -214,7 +214,7 @@ impl Storage {
             key: format_segment_key(written.timeline, written.segment),
             digest: written.digest,
         };
-        self.verifier.require_no_miss(&object).await?;
+        self.verifier.require_match(&object).await?;
         Ok(self.verifier.confirm_upload(&object.key).await?)
     }
 }

@@ -35,7 +35,7 @@ impl History {
                 // A staging clone's layers hold pages that this fleet's log lacks.
                 Ok(Some(stored)) => {
                     let object = stored.build_reference(source.shard, layer);
-                    let check = Box::pin(self.shared.verifier.require_no_miss(&object)).await;
+                    let check = Box::pin(self.shared.verifier.require_match(&object)).await;
                     check.map(|()| stored).map_err(|error| Some(error.into()))
                 }
                 Err(error) => Err(Some(self.handle_store_error(source, error).await)),

@@ -29,8 +29,6 @@ use super::recent_segments::RecentSegments;
 
 /// Covers a verifier's read at the default `store_timeout`.
 pub(super) const ROUND_TIMEOUT: Duration = Duration::from_secs(6);
-/// The longest delay that silent nodes add to the upload or the first read of a segment.
-const MISS_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this time a writer stores the object again.
 pub(super) const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// However short its timeout, a round reaches this many verifiers.
@@ -78,8 +76,10 @@ pub struct ObjectVerifier {
     preferred_nodes: Mutex<Vec<NodeId>>,
     hedging: Mutex<HedgePolicy>,
     clock: Clock,
-    /// When [`Self::confirm_segment`] last got no usable answer.
+    /// While no log node answers, when the last round for a segment began or ended.
     silence_time: Mutex<Option<Instant>>,
+    /// When a round last ended with a match.
+    match_time: Mutex<Option<Instant>>,
     /// Since when every round has failed. Meanwhile only the guard's checks start rounds.
     pub(super) failure_time: watch::Sender<Option<Instant>>,
 }
@@ -111,6 +111,7 @@ impl ObjectVerifier {
             hedging: Mutex::new(HedgePolicy::new(HEDGE_SETTINGS)),
             clock: Clock::start(),
             silence_time: Mutex::default(),
+            match_time: Mutex::default(),
             failure_time: watch::Sender::default(),
         }
     }
@@ -122,8 +123,10 @@ impl ObjectVerifier {
         let rounds = async {
             loop {
                 _ = failure_time.wait_for(Option::is_none).await;
-                if self.run_round(object, ROUND_TIMEOUT).await == VerificationResult::Verified {
+                if self.run_object_round(object).await == VerificationResult::Verified {
                     return self.catalog.get_store().confirm_identity().await;
+                } else if failure_time.borrow().is_none() {
+                    sleep(SILENCE_RETRY_DELAY).await;
                 }
             }
         };
@@ -190,7 +193,7 @@ impl ObjectVerifier {
         let is_failing = self.failure_time.borrow().is_some();
         let result = match is_failing {
             true => VerificationResult::Unanswered,
-            false => self.run_round(object, ROUND_TIMEOUT).await,
+            false => self.run_object_round(object).await,
         };
         match result {
             VerificationResult::Verified => Ok(true),
@@ -209,28 +212,17 @@ impl ObjectVerifier {
         object: &ObjectReference,
         first_block: u32,
     ) -> Result<(), StoreError> {
-        if !self.is_backing_off() {
-            let round = self
-                .ask_verifiers(object, Some(first_block), ROUND_TIMEOUT)
-                .await;
-            // After a move of the store beside a dead node, no process may be trusted.
-            let is_unopposed = round.has_match && !round.has_miss;
-            if round.result == VerificationResult::Verified
-                || (is_unopposed && self.has_checked_history.load(Relaxed))
-            {
-                return Ok(());
-            } else if round.has_miss {
-                self.catalog.get_store().get_suspension().request_check();
-            } else {
-                *self.silence_time.lock() = Some(Instant::now());
-            }
+        if !self.is_backing_off()
+            && self.run_segment_round(object, Some(first_block)).await == Some(true)
+        {
+            return Ok(());
         }
         Err(StoreError::Unverified {
             key: object.key.clone(),
         })
     }
 
-    /// Makes each segment that this process reads from its store pass [`Self::require_no_miss`].
+    /// Makes each segment that this process reads from its store pass [`Self::require_match`].
     pub fn confirm_segment_reads(self: &Arc<Self>) {
         let weak_verifier = Arc::downgrade(self);
         let store = self.catalog.get_store();
@@ -238,30 +230,61 @@ impl ObjectVerifier {
             let verifier = weak_verifier.upgrade();
             Box::pin(async move {
                 match verifier {
-                    Some(verifier) => verifier.require_no_miss(&object).await,
+                    Some(verifier) => verifier.require_match(&object).await,
                     None => Err(StoreError::Unverified { key: object.key }),
                 }
             })
         }));
     }
 
-    /// Fails if other log nodes miss the segment `object`, which this process has stored or read, as
-    /// they do when it reaches an exact copy of the store. Silent nodes stop no upload or read.
-    pub async fn require_no_miss(&self, object: &ObjectReference) -> Result<(), StoreError> {
-        if self.is_backing_off() {
-            return Ok(());
-        }
-        let round = self.ask_verifiers(object, None, MISS_TIMEOUT).await;
-        if round.has_miss && round.result != VerificationResult::Verified {
-            self.catalog.get_store().get_suspension().request_check();
-            return Err(StoreError::Unverified {
+    /// Succeeds once other log nodes find `object`, which this process has stored or read. They miss it
+    /// if this process reaches an exact copy of the store, so their silence confirms nothing.
+    pub async fn require_match(&self, object: &ObjectReference) -> Result<(), StoreError> {
+        let rounds = async {
+            loop {
+                if self.try_start_segment_round()
+                    && let Some(is_found) = self.run_segment_round(object, None).await
+                {
+                    return is_found;
+                }
+                sleep(SILENCE_RETRY_DELAY).await;
+            }
+        };
+        match timeout(VERIFICATION_TIMEOUT, rounds).await {
+            Ok(true) => Ok(()),
+            _ => Err(StoreError::Unverified {
                 key: object.key.clone(),
-            });
+            }),
         }
-        if !round.has_match && round.result != VerificationResult::Verified {
-            *self.silence_time.lock() = Some(Instant::now());
+    }
+
+    /// While no log node answers, admits one round in each [`SILENCE_RETRY_DELAY`].
+    fn try_start_segment_round(&self) -> bool {
+        match &mut *self.silence_time.lock() {
+            Some(time) if time.elapsed() < SILENCE_RETRY_DELAY => return false,
+            Some(time) => *time = Instant::now(),
+            None => {}
         }
-        Ok(())
+        true
+    }
+
+    /// Returns whether other log nodes find `object`, or `None` if none gives a usable answer.
+    async fn run_segment_round(
+        &self,
+        object: &ObjectReference,
+        first_block: Option<u32>,
+    ) -> Option<bool> {
+        let round = self.ask_verifiers(object, first_block, ROUND_TIMEOUT).await;
+        // After a move of the store beside a dead node, no process may be trusted.
+        let is_unopposed = round.has_match && !round.has_miss;
+        let is_found = round.result == VerificationResult::Verified
+            || (is_unopposed && self.has_checked_history.load(Relaxed));
+        if !is_found && round.has_miss {
+            self.catalog.get_store().get_suspension().request_check();
+        }
+        let is_answered = is_found || round.has_miss;
+        *self.silence_time.lock() = (!is_answered && !self.has_recent_match()).then(Instant::now);
+        is_answered.then_some(is_found)
     }
 
     /// Returns whether [`Self::confirm_segment`] fails at once, because no log node has just answered.
@@ -323,12 +346,31 @@ impl ObjectVerifier {
         object: &ObjectReference,
         round_timeout: Duration,
     ) -> VerificationResult {
+        self.record_round(self.ask_verifiers(object, None, round_timeout).await)
+    }
+
+    /// Like [`Self::run_round`], but an object that alone gets no answer pauses no other object.
+    async fn run_object_round(&self, object: &ObjectReference) -> VerificationResult {
+        let round = self.ask_verifiers(object, None, ROUND_TIMEOUT).await;
+        match round.result {
+            VerificationResult::Unanswered if !round.has_miss && self.has_recent_match() => {
+                round.result
+            }
+            _ => self.record_round(round),
+        }
+    }
+
+    fn has_recent_match(&self) -> bool {
+        (self.match_time.lock()).is_some_and(|time| time.elapsed() < ROUND_TIMEOUT)
+    }
+
+    fn record_round(&self, round: RoundOutcome) -> VerificationResult {
         let RoundOutcome {
             result,
             has_match,
             is_complete,
             ..
-        } = self.ask_verifiers(object, None, round_timeout).await;
+        } = round;
         let _guard = self.result_lock.lock();
         self.has_match.store(has_match, Relaxed);
         if !self.is_trusted() && (is_complete || result != VerificationResult::Unanswered) {
@@ -431,6 +473,9 @@ impl ObjectVerifier {
             VerificationResult::Denied => false,
             VerificationResult::Unanswered => has_match,
         };
+        if result == VerificationResult::Verified {
+            *self.match_time.lock() = Some(Instant::now());
+        }
         // After a failure, a connection may be half-open.
         matching_nodes.retain(|_| result == VerificationResult::Verified);
         (self.clients.lock()).retain(|(node, _), _| matching_nodes.contains(node));
@@ -600,14 +645,54 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn uploaded_segment_counts_unless_log_nodes_miss_it() {
+    async fn uploaded_segment_counts_only_if_a_log_node_finds_it() {
         for (delay_ms, has_object, expected) in
-            [(0, true, true), (0, false, false), (1_000_000, false, true)]
+            [(0, true, true), (0, false, false), (1_000_000, true, false)]
         {
             let mocks = (0..2).map(|_| build_mock(delay_ms, has_object, true));
             let (verifier, object, _directory) = start_fleet(true, mocks).await;
-            assert_eq!(verifier.require_no_miss(&object).await.is_ok(), expected);
+            assert_eq!(verifier.require_match(&object).await.is_ok(), expected);
         }
+    }
+
+    #[tokio::test]
+    async fn known_issue_two_isolated_nodes_on_one_copy_confirm_each_other() {
+        // Three of the five nodes use the original, and are cut off.
+        let mocks = [0, 1_000_000, 1_000_000, 1_000_000]
+            .map(|delay_ms| build_mock(delay_ms, delay_ms == 0, true));
+        let (verifier, object, _directory) = start_fleet(true, mocks).await;
+        verifier.require_match(&object).await.unwrap();
+    }
+
+    /// Fails each call for one key, and finds every other object.
+    struct FailingKeyVerifier(&'static str);
+
+    #[tonic::async_trait]
+    impl ObjectVerification for FailingKeyVerifier {
+        async fn verify_object(
+            &self,
+            request: Request<VerifyObjectRequest>,
+        ) -> Result<Response<VerifyObjectResponse>, Status> {
+            match request.get_ref().key == self.0 {
+                true => Err(Status::unavailable("the read of the key has failed")),
+                false => build_mock(0, true, true).verify_object(request).await,
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn unanswered_object_pauses_no_other_object() {
+        let (verifier, object, _directory) = start_fleet(true, [FailingKeyVerifier("run")]).await;
+        let failing_object = ObjectReference {
+            key: "run".to_owned(),
+            digest: object.digest,
+        };
+        assert!(verifier.require_no_denial(&object).await.unwrap());
+        assert!(!verifier.require_no_denial(&failing_object).await.unwrap());
+        assert!(verifier.confirm_segment(&failing_object, 0).await.is_err());
+        // No guard runs here, so a pause would never end.
+        verifier.wait_for_verification(&object).await.unwrap();
+        verifier.confirm_segment(&object, 0).await.unwrap();
     }
 
     #[tokio::test]

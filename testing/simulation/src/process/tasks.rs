@@ -107,7 +107,9 @@ fn build_request(
                 Ok(StoreRequest::CompareSegment(timeline, segment, data))
             }
         }
-        Action::Archive { task, plan, mode } => {
+        Action::Archive {
+            task, plan, mode, ..
+        } => {
             let outcome = None;
             let data = world
                 .read_or_fetch_plan(node, &plan)

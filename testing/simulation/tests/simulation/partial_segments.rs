@@ -80,6 +80,24 @@ fn last_bytes_are_stored_in_time_beside_two_failed_members() {
 }
 
 #[test]
+fn last_bytes_are_stored_in_time_across_a_restart_of_all_members() {
+    for hibernation_delay in [None, Some(Duration::from_secs(1))] {
+        let mut settings = build_settings();
+        settings.log_node.hibernation_delay = hibernation_delay;
+        let mut simulation = start_scenario_with(settings);
+        let end_lsn = simulation.commit_bytes(100);
+        simulation.run_seconds(ARCHIVE_SECONDS / 2);
+        assert_eq!(simulation.list_partials(TIMELINE), []);
+        for node in MEMBERS {
+            simulation.restart_node(node, Shutdown::Crash);
+        }
+        simulation.wait_until(ARCHIVE_SECONDS / 2, |simulation| {
+            simulation.get_archived_lsn(TIMELINE) == end_lsn
+        });
+    }
+}
+
+#[test]
 fn nothing_is_archived_before_the_format_gate_and_everything_after_it() {
     let mut simulation = start_scenario_with(SimulationSettings {
         format_upgrade_time: Some(Duration::from_secs(60)),

@@ -42,6 +42,8 @@ fn trimmed_log_is_read_whole_or_not_at_all_while_the_store_denies_its_segments()
     ] {
         let mut settings = SimulationSettings::default();
         settings.log_node.cache_bytes = 0;
+        // Beside hibernation, the reader draws whether to read an unchanged timeline at all.
+        settings.log_node.hibernation_delay = None;
         let mut simulation = start_scenario_with(settings);
         let end_lsn = simulation.commit_bytes(2 * SEGMENT_BYTES);
         simulation.wait_until(30, |simulation| {

@@ -88,14 +88,18 @@ impl IdleQueue {
 }
 
 impl ArchiveView {
-    fn compute_due_time(&self, context: &Context, commit_time: Instant) -> Instant {
-        let holder = self.lease_holder;
+    /// Returns how many members start before this node.
+    fn get_rank(&self, context: &Context) -> u32 {
         let members = self.spec.membership.iter_nodes();
-        let rank = members
-            .filter(|&node| Some(node) != holder)
+        members
+            .filter(|&node| Some(node) != self.lease_holder)
             .position(|node| node == context.node)
-            .map_or(0, |position| position as u32 + 1);
-        commit_time + context.settings.archive_after / STEP_COUNT * (HOLDER_STEP_COUNT + rank)
+            .map_or(0, |position| position as u32 + 1)
+    }
+
+    fn compute_due_time(&self, context: &Context, commit_time: Instant) -> Instant {
+        let step_count = HOLDER_STEP_COUNT + self.get_rank(context);
+        commit_time + context.settings.archive_after / STEP_COUNT * step_count
     }
 }
 
@@ -107,14 +111,14 @@ impl Replica {
         if lsn != self.archive.last_commit.0 {
             self.archive.last_commit = (lsn, context.now);
         }
-        if self.archive.due_time.is_none()
+        if self.archive.queued_entry.is_none()
             && lsn > self.archive.archived_lsn
             && context.archiver.idle.is_started
         {
             let view = self.build_archive_view();
             if !view.get_unarchived_range().is_empty() {
                 let due_time = view.compute_due_time(context, self.archive.last_commit.1);
-                self.archive.due_time = Some(due_time);
+                self.archive.queued_entry = Some((due_time, lsn));
                 let idle = &mut context.archiver.idle;
                 idle.push_entry(due_time, self.spec.id, lsn);
             }
@@ -124,8 +128,13 @@ impl Replica {
     /// Queues the present end of the log, because a hibernating replica cannot renew an earlier entry.
     pub(crate) fn renew_archival(&mut self, context: &mut Context) {
         let (view, (_, commit_time)) = (self.build_archive_view(), self.archive.last_commit);
-        let due_time = view.compute_due_time(context, commit_time);
-        self.archive.due_time.take_if(|time| *time != due_time);
+        let expected = (
+            view.compute_due_time(context, commit_time),
+            view.stored_range.end,
+        );
+        self.archive
+            .queued_entry
+            .take_if(|entry| *entry != expected);
         self.schedule_archival(context);
     }
 }
@@ -171,21 +180,41 @@ impl LogNode {
         if !std::mem::replace(&mut idle.is_started, true) {
             idle.scan_cursor = Some(0);
             idle.conversion_check_time = Some(self.context.now);
-            self.update_all_replicas(Replica::schedule_archival);
+            self.schedule_awake_replicas();
         }
         let Some(mut cursor) = self.context.archiver.idle.scan_cursor else {
             return;
         };
         for timeline in self.hibernating.list_retaining(&mut cursor) {
-            if let Some(view) = self.find_archive_view(timeline)
-                && !view.get_unarchived_range().is_empty()
-            {
-                let due_time = view.compute_due_time(&self.context, self.context.now);
-                let idle = &mut self.context.archiver.idle;
-                idle.push_entry(due_time, timeline, view.stored_range.end);
-            }
+            self.schedule_undated_bytes(timeline);
         }
-        self.context.archiver.idle.scan_cursor = (cursor != 0).then_some(cursor);
+        let previous_cursor = std::mem::replace(
+            &mut self.context.archiver.idle.scan_cursor,
+            (cursor != 0).then_some(cursor),
+        );
+        // A scan of several ticks misses the replicas that wake meanwhile.
+        if cursor == 0 && previous_cursor != Some(0) {
+            self.schedule_awake_replicas();
+        }
+    }
+
+    fn schedule_awake_replicas(&mut self) {
+        let replicas = self.replicas.iter_replicas();
+        for timeline in Vec::from_iter(replicas.map(|replica| replica.spec.id)) {
+            self.schedule_undated_bytes(timeline);
+        }
+    }
+
+    /// Queues the bytes that a start finds. Their commit time is not stored, and they may have been
+    /// almost due, so each member waits only half a step longer than the one before.
+    fn schedule_undated_bytes(&mut self, timeline: TimelineId) {
+        if let Some(view) = self.find_archive_view(timeline)
+            && !view.get_unarchived_range().is_empty()
+        {
+            let half_step = self.context.settings.archive_after / STEP_COUNT / 2;
+            let due_time = self.context.now + half_step * (1 + view.get_rank(&self.context));
+            self.repeat_archival(timeline, view.stored_range.end, due_time);
+        }
     }
 
     /// Returns whether `entry` has started a task.
@@ -193,8 +222,8 @@ impl LogNode {
         let Entry { timeline, .. } = entry;
         let mut has_extents = false;
         self.update_replica(timeline, |replica, _| {
-            let due_time = &mut replica.archive.due_time;
-            due_time.take_if(|time| *time == entry.due_time);
+            let queued_entry = &mut replica.archive.queued_entry;
+            queued_entry.take_if(|queued| *queued == (entry.due_time, entry.end_lsn));
             has_extents = !replica.log.get_extents().is_empty();
         });
         let Some(view) = self.find_archive_view(timeline) else {
@@ -205,7 +234,7 @@ impl LogNode {
             self.update_replica(timeline, Replica::schedule_archival);
             return false;
         }
-        self.hold_entry(timeline, entry.due_time);
+        self.hold_entry(timeline, entry.due_time, range.end);
         if !view.is_trusted {
             self.repeat_archival(timeline, range.end, self.context.now + RETRY_DELAY);
             return false;
@@ -228,14 +257,14 @@ impl LogNode {
     }
 
     /// Keeps an awake replica from queueing another entry.
-    fn hold_entry(&mut self, timeline: TimelineId, due_time: Instant) {
+    fn hold_entry(&mut self, timeline: TimelineId, due_time: Instant, end_lsn: Lsn) {
         self.update_replica(timeline, |replica, _| {
-            replica.archive.due_time = Some(due_time)
+            replica.archive.queued_entry = Some((due_time, end_lsn))
         });
     }
 
     fn repeat_archival(&mut self, timeline: TimelineId, end_lsn: Lsn, due_time: Instant) {
-        self.hold_entry(timeline, due_time);
+        self.hold_entry(timeline, due_time, end_lsn);
         let idle = &mut self.context.archiver.idle;
         idle.push_entry(due_time, timeline, end_lsn);
     }
@@ -268,7 +297,7 @@ impl LogNode {
             None => self.repeat_archival(timeline, view.stored_range.end, now + RETRY_DELAY),
             Some(_) if is_shortened => self.repeat_archival(timeline, view.stored_range.end, now),
             Some(_) => self.update_replica(timeline, |replica, context| {
-                replica.archive.due_time = None;
+                replica.archive.queued_entry = None;
                 replica.schedule_archival(context);
             }),
         }

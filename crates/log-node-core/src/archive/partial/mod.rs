@@ -84,8 +84,8 @@ pub(crate) struct ArchiveState {
     last_commit: (Lsn, Instant),
     /// When the replica last freed bytes of its log, or woke.
     pub(super) trim_time: Instant,
-    /// Identifies the replica's entry in the [`IdleQueue`].
-    due_time: Option<Instant>,
+    /// The `due_time` and `end_lsn` of the replica's entry in the [`IdleQueue`].
+    queued_entry: Option<(Instant, Lsn)>,
     /// The replica has reason to sweep the segments below this LSN.
     sweep_end_lsn: Lsn,
     /// It has queued the sweep of those below this one.
@@ -102,7 +102,7 @@ impl ArchiveState {
             archived_lsn,
             last_commit: (Lsn(0), now),
             trim_time: now,
-            due_time: None,
+            queued_entry: None,
             sweep_end_lsn: archived_lsn,
             swept_lsn: compared_lsn,
             has_merged_parts: false,
@@ -215,9 +215,14 @@ impl Archiver {
             resumption_count: context.store.resumption_count,
         };
         context.archiver.tasks.insert(task, state);
-        context
-            .actions
-            .push_back(Action::Archive { task, plan, mode });
+        // An archival frees nothing, except for the tail objects that it converts.
+        let needs_confirmation = purpose != Purpose::Archival || plan.has_offloaded_part();
+        context.actions.push_back(Action::Archive {
+            task,
+            plan,
+            mode,
+            needs_confirmation,
+        });
         task
     }
 

@@ -329,7 +329,8 @@ async fn node_without_the_store_keeps_a_segment_whose_unverified_upload_was_dama
 
 /// Removes the first segment, or replaces its bytes and keeps its checksums.
 async fn expect_trim_only_after_restore(replacement: Option<Vec<u8>>) {
-    let mut fixture = Fixture::start(3).await;
+    // The fourth node confirms the last uploads, beside a stopped node and one without a store.
+    let mut fixture = Fixture::start(4).await;
     for node in [2, 3].map(NodeId) {
         fixture
             .wait_for_progress(node, |it| it.start_lsn.0 == 2 * SEGMENT_BYTES)

@@ -78,6 +78,13 @@ impl Fixture {
         }
     }
 
+    fn kill_nodes(&mut self, first_index: usize) {
+        for &node in &self.nodes[first_index..] {
+            let node = self.cluster.get_node_mut(NodeName::LogNode(node));
+            node.kill_process().unwrap();
+        }
+    }
+
     fn has_original_segment(&self, index: u64) -> bool {
         self.original
             .join(format_segment_key(self.log.timeline, SegmentIndex(index)))
@@ -236,32 +243,72 @@ async fn node_serves_no_segment_of_a_staging_copy_before_it_is_suspended() {
 }
 
 #[tokio::test]
-async fn node_without_peers_serves_its_trimmed_segments_but_no_diverged_copy() {
-    let mut fixture = Fixture::start_with_copy(false).await;
-    for node in fixture.nodes {
-        let node = fixture.cluster.get_node_mut(NodeName::LogNode(node));
-        node.kill_process().unwrap();
+async fn node_without_peers_serves_no_segment_of_a_diverged_copy() {
+    for is_exact in [true, false] {
+        let mut fixture = Fixture::start_with_copy(is_exact).await;
+        let [name, peer, _] = fixture.nodes.map(NodeName::LogNode);
+        fixture.kill_nodes(0);
+        for name in [name, peer] {
+            fixture.cluster.start_node(name).await.unwrap();
+        }
+        let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
+        wait_until("the node serves the original beside one peer", async || {
+            let reader = fixture.client.get_reader();
+            let read = reader.read_replica(node, timeline, Lsn(0), 100).await;
+            read.is_ok_and(|reply| reply.data == fixture.log.content[..100])
+        })
+        .await;
+        fixture.cluster.get_node_mut(peer).kill_process().unwrap();
+        if is_exact {
+            fixture.diverge_copy().await;
+            fixture.redirect_segments(1);
+        } else {
+            fixture.redirect_to_staging_copy().await;
+        }
+        assert!(!fixture.is_copy_served().await, "is_exact: {is_exact}");
+        // A node exits if it finds another store before a peer has confirmed its start.
+        if let Err(exit) = fixture.cluster.get_node_mut(name).kill_process() {
+            assert!(exit.to_string().contains("is read-only"), "{exit}");
+        }
     }
-    let (node, timeline) = (fixture.nodes[0], fixture.log.timeline);
-    fixture
-        .cluster
-        .start_node(NodeName::LogNode(node))
-        .await
-        .unwrap();
-    wait_until("the node serves the original", async || {
-        let read = fixture
-            .client
-            .get_reader()
-            .read_replica(node, timeline, Lsn(0), 100);
-        read.await
-            .is_ok_and(|reply| reply.data == fixture.log.content[..100])
+}
+
+#[tokio::test]
+async fn node_without_peers_trims_no_segment_that_only_the_copy_has() {
+    let mut fixture = Fixture::start().await;
+    // The segment commits while no node can store it.
+    let blocked = fixture.cluster.get_directory().join("blocked");
+    std::fs::create_dir_all(blocked.join("segments")).unwrap();
+    let timeline = fixture.log.timeline;
+    let prefix = format_segment_prefix(timeline);
+    std::fs::write(blocked.join(prefix.trim_end_matches('/')), "").unwrap();
+    let links = (fixture.nodes).map(|node| get_links_path(&fixture.cluster, node));
+    (links.iter()).for_each(|path| link_prefix(path, &blocked, "segments"));
+    fixture.log.extend_to(&fixture.client, 2).await;
+    recovery::wait_for_commit(&fixture.client, &fixture.log, &LOG_NODES).await;
+    fixture.kill_nodes(1);
+    fixture.redirect_segments(1);
+
+    let key = format_segment_key(timeline, SegmentIndex(1));
+    wait_until("the node uploads alone", async || {
+        fixture.copy.join(&key).exists()
     })
     .await;
-    fixture.redirect_to_staging_copy().await;
-    assert!(!fixture.is_copy_served().await);
-    // A node exits if it finds another store before a peer has confirmed its start.
-    let node = fixture.cluster.get_node_mut(NodeName::LogNode(node));
-    if let Err(exit) = node.kill_process() {
-        assert!(exit.to_string().contains("is read-only"), "{exit}");
+    // A node that takes silence for a confirmation trims within a second.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let names = fixture.nodes.map(NodeName::LogNode);
+    recovery::wait_for_progress(&fixture.client, &fixture.log, &names[..1], |progress| {
+        assert_eq!(progress.uploaded_lsn.0, SEGMENT_BYTES);
+        assert_eq!(progress.start_lsn.0, SEGMENT_BYTES);
+        true
+    })
+    .await;
+
+    (links.iter()).for_each(|path| link_prefix(path, &fixture.original, "segments"));
+    for &name in &names[1..] {
+        fixture.cluster.start_node(name).await.unwrap();
     }
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    assert!(fixture.has_original_segment(1));
+    fixture.log.verify_content(&fixture.client, 0).await;
 }

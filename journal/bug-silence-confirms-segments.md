@@ -1,0 +1,25 @@
+# Silent peers confirmed a node's uploads and reads
+
+Inferred from the journal, and reproduced by a model tester of the catalog and the store.
+
+**Symptom.** One node reached an exact copy of the store, and no peer. It uploaded to the copy and trimmed. After the other holder had lost its disk, all nine
+timelines had lost acknowledged bytes. In the same state, the node served the segments of a diverged copy.
+
+**Cause.** `require_no_miss` failed only if a peer answered that it missed the object, and was skipped for 500 ms after a silence. The read cache then kept that
+silence as a confirmation. Offloads and forks asked no peer at all.
+
+**Fix.** `require_match` replaces it for uploads, reads of segments and partial segments, and page layers. Offloads, forks and tail conversions need a match for
+each object on which they rely. While no node answers, one round starts every 500 ms, and the other callers wait.
+
+| Option | Verdict |
+|---|---|
+| Raise `uploaded_lsn` at once, and confirm only before the trim | Rejected on paper. `uploaded_lsn` survives a restart, so each comparison would need a round too. Peers without a store would also trim on the lone node's word. |
+| **`uploaded_lsn` implies a match** | Built. No state is new: the uploader already repeats an unanswered verification. |
+
+**Cost.** An upload asks the same peers as before, and commits ask none. It now waits for a slow answer, where it gave up after a second. An offload or a fork adds one or two GETs by peers
+for each object. A node that alone reaches the store still uploads, but frees nothing and serves nothing from the store, so its writers stop at the disk budget or the retention limit.
+
+**What remains.** Two nodes on one exact copy that reach only each other confirm each other, even in a larger fleet. Their inputs are those of two survivors on the original, which must trim.
+
+**Tests.** `node_without_peers_trims_no_segment_that_only_the_copy_has`, `node_without_peers_serves_no_segment_of_a_diverged_copy`,
+`uploaded_segment_counts_only_if_a_log_node_finds_it`, `only_a_content_that_equals_the_own_bytes_is_read_without_a_confirmation`.
