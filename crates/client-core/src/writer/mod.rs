@@ -75,7 +75,7 @@ pub enum WriterError {
     /// Only a [`Delegation`] fails like this. Any other writer stands again.
     #[error("the timeline needs an election above term {term}")]
     Interrupted { term: Term },
-    /// The term of a [`Delegation::Resume`].
+    /// The term of a [`Delegation::Resume`] or [`Delegation::OpenAfter`].
     #[error("no writer has opened the timeline at term {term}")]
     UnknownTerm { term: Term },
     /// A gateway has refused its client, for a `reason` of `gateway.proto`.

@@ -122,7 +122,13 @@ async fn replace_all_disks(cluster: &mut TestCluster) {
         cluster.get_node_mut(name).wipe_disk().unwrap();
     }
     let first_node = cluster.get_node_mut(NodeName::LogNode(NODES[0]));
-    first_node.arguments.push("--replace-generation=1".into());
+    let is_repeated = (first_node.arguments)
+        .pop_if(|it| it == "--replace-generation=1")
+        .is_some();
+    let generation = if is_repeated { 2 } else { 1 };
+    first_node
+        .arguments
+        .push(format!("--replace-generation={generation}").into());
     cluster.start_nodes().await.unwrap();
 }
 
@@ -226,6 +232,32 @@ async fn repair_of_a_timeline_without_stored_bytes_repeats_no_term() {
     let term = writer.get_term();
     assert!(term > earlier_term, "term {term} follows {earlier_term}");
     assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
+}
+
+#[tokio::test]
+async fn second_repair_repeats_no_term_although_openings_have_outrun_the_clock() {
+    let mut cluster = create_cluster().await;
+    cluster.start_nodes().await.unwrap();
+    let timeline = create_log(
+        &cluster.connect_client().await,
+        ConsumerSpec::NONE,
+        16 << 10,
+        0,
+    )
+    .await;
+    let mut earlier_term = walbroker_core::Term(0);
+    for opening_count in [300, 1] {
+        replace_all_disks(&mut cluster).await;
+        let client = cluster.connect_client().await;
+        wait_for_lost_logs(&client, &[timeline]).await;
+        let repair = ["timeline", "repair", "--all-empty", "--accept-loss"];
+        cluster.run_command(&repair).await;
+        for _ in 0..opening_count {
+            let term = client.open_writer(timeline).await.unwrap().get_term();
+            assert!(term > earlier_term, "term {term} follows {earlier_term}");
+            earlier_term = term;
+        }
+    }
 }
 
 /// Fails if a replica of `timelines` is verified before each has raised the alarm.

@@ -282,6 +282,18 @@ impl Repairer {
         Ok(end_lsn)
     }
 
+    /// Returns a term above all that the lost disks have known. Each empty disk has taken a generation,
+    /// and leaves room for 2^32 openings. The clock orders two repairs without such a disk between them.
+    fn compute_new_term(&self) -> anyhow::Result<Term> {
+        let catalog = self.client.get_catalog_client().get_catalog();
+        let generations = catalog
+            .iter_nodes()
+            .map(|node| node.generation.get_disk_generation().0);
+        Ok(Term(
+            (generations.sum::<u64>() << 32) + UNIX_EPOCH.elapsed()?.as_secs(),
+        ))
+    }
+
     async fn resume_timeline(
         &self,
         spec: &TimelineSpec,
@@ -289,9 +301,8 @@ impl Repairer {
         end_lsn: Lsn,
     ) -> anyhow::Result<()> {
         let reader = self.client.get_reader();
-        // No disk knows the last term. Terms begin at 1, and rise far more slowly than the Unix time.
         let start = TermStart {
-            term: Term(UNIX_EPOCH.elapsed()?.as_secs()),
+            term: self.compute_new_term()?,
             lsn: end_lsn,
         };
         // Even without a byte to resume after, a writer may still hold a term that the disks have lost.

@@ -14,6 +14,10 @@ use walbroker_core::protocol::Candidacy;
 use super::TimelineWriter;
 use crate::writer::WriterError;
 
+/// How far a `previous_term` may lie above the term that its opening wins. Each failed opening raises
+/// a minority's promise by one. Without a limit, a client could exhaust the terms.
+const MAX_PREVIOUS_TERM_LEAD: u64 = 1 << 16;
+
 /// What a gateway's client asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Delegation {
@@ -40,6 +44,16 @@ impl Delegation {
         matches!(self, Self::Resume(_))
     }
 
+    /// Returns the term above which this opening must stand again after winning `term`. Only a
+    /// higher writer term fences the other candidates that name the same one.
+    pub(super) fn find_term_to_exceed(self, term: Term) -> Option<Term> {
+        let range = term..=Term(term.0.saturating_add(MAX_PREVIOUS_TERM_LEAD));
+        match self {
+            Self::OpenAfter(previous_term) if range.contains(&previous_term) => Some(previous_term),
+            _ => None,
+        }
+    }
+
     /// Returns the candidacy after winning `term` with voters whose highest `writer_promise` is
     /// `promised_writer_term`.
     pub fn get_elected_candidacy(
@@ -49,6 +63,11 @@ impl Delegation {
     ) -> Result<Candidacy, WriterError> {
         match self {
             Self::Open => Ok(Candidacy::Open),
+            Self::OpenAfter(previous_term) if previous_term >= term => {
+                Err(WriterError::UnknownTerm {
+                    term: previous_term,
+                })
+            }
             Self::OpenAfter(_) => Ok(Candidacy::Reopen(term)),
             // The announcement would make that term the writer term, and fence the real writer.
             Self::Resume(term) if term > promised_writer_term => {

@@ -106,6 +106,9 @@ impl TimelineWriter {
             }
         }
         if let Some(delegation) = self.delegation {
+            if let Some(term) = delegation.find_term_to_exceed(self.term) {
+                return self.restart_election(context, term);
+            }
             self.candidacy = delegation.get_elected_candidacy(self.term, *writer_term)?;
         } else if let Candidacy::Reopen(open_term) = &mut self.candidacy {
             // No opening can win a lower term any more, so the promises to such openings are void.

@@ -166,6 +166,29 @@ async fn one_of_two_candidates_with_the_same_previous_term_opens() {
     }
 }
 
+/// `fenced` names such a term if a failed opening has reached only one replica.
+#[tokio::test]
+async fn one_candidate_opens_after_a_previous_term_that_no_quorum_has_promised() {
+    let (_cluster, timeline, mut stubs) = start_with_timeline().await;
+    let mut term = open_timeline(&mut stubs[0], &timeline).await;
+    for lead in [1, 2, 100] {
+        let request = build_opening(&timeline, Some(term + lead));
+        let opening = stubs[0].open_timeline(request.clone()).await;
+        term = opening.unwrap().into_inner().term;
+        assert!(Some(term) > request.previous_term);
+        expect_reason(stubs[1].open_timeline(request).await, Reason::Fenced);
+    }
+    for previous_term in [1 << 32, u64::MAX] {
+        let request = build_opening(&timeline, Some(previous_term));
+        expect_reason(
+            stubs[1].open_timeline(request).await,
+            Reason::InvalidArgument,
+        );
+    }
+    let append = build_append(&timeline, term, 0, "a");
+    stubs[0].append(append).await.unwrap();
+}
+
 #[tokio::test]
 async fn term_that_no_opening_has_returned_writes_nothing_and_fences_nobody() {
     let (_cluster, timeline, mut stubs) = start_with_timeline().await;
