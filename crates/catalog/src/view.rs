@@ -174,6 +174,12 @@ impl CatalogView {
         }
     }
 
+    /// Returns a branch that the view shows, unless it shows every timeline.
+    pub fn find_selected_branch(&self) -> Option<TimelineId> {
+        let branch = self.visible.tables.branches.get_min();
+        self.selection.as_ref().and(branch.map(|&(id, _)| id))
+    }
+
     /// Returns whether every timeline is selected.
     pub fn has_all_timelines(&self) -> bool {
         self.selection.is_none()

@@ -245,13 +245,18 @@ impl RemoteStore {
     ) -> Result<(Vec<StoredBatch>, ReadEnd), StoreError> {
         let version = read.get_base_version();
         let check = (read.checks_epoch).then(|| self.require_open_epoch(version, hedger));
-        let (result, confirmation, check) = tokio::join!(
+        // The chain of a retired store has ended, while the fleet continues it in the successor.
+        let check_identity = |store: Self| async move { store.check_identity().await };
+        let retirement_check = (read.needs_confirmed_end && self.find_store_id().is_some())
+            .then(|| self.send_hedged(hedger, check_identity));
+        let (result, confirmation, retirement_check, check) = tokio::join!(
             self.read_chain(read.clone(), hedger),
             // A copy that another fleet has adopted continues the chain with that fleet's changes.
             self.confirm_identity_hedged(hedger),
+            OptionFuture::from(retirement_check),
             OptionFuture::from(check)
         );
-        let result = confirmation.and(result);
+        let result = confirmation.and(retirement_check.transpose()).and(result);
         if result.as_ref().is_err_and(StoreError::is_wrong_store) {
             return result;
         }

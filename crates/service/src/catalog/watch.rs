@@ -196,6 +196,7 @@ impl Watch {
         }
         loop {
             let work_size = self.follow_head().await;
+            self.check_format_level()?;
             self.answer_requests();
             if let Some(update) = self.take_update(work_size).await {
                 self.heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
@@ -213,6 +214,22 @@ impl Watch {
                 }
                 () = sleep_until(self.heartbeat_time) => self.is_update_due = true,
             }
+        }
+    }
+
+    /// Fails if the client has asked for a branch that it would take for a log that begins at the fork.
+    fn check_format_level(&self) -> Result<(), Status> {
+        let lacks_branches =
+            self.use_stored_format == Some(true) && self.max_format_level < FormatLevel::TAGGED;
+        match self
+            .view
+            .as_ref()
+            .and_then(CatalogView::find_selected_branch)
+        {
+            Some(branch) if lacks_branches => Err(Status::failed_precondition(format!(
+                "timeline {branch} is a branch, whose inherited log this client would omit: upgrade the client"
+            ))),
+            _ => Ok(()),
         }
     }
 

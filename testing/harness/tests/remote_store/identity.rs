@@ -5,9 +5,11 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ObjectStoreExt, path::Path};
 use walbroker_core::{NodeId, SegmentIndex};
 use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
-use walbroker_remote_store::{AdoptionSource, RemoteStore, StoreError, StoreSettings};
+use walbroker_remote_store::{
+    AdoptionSource, CatalogScope, RemoteStore, StoreError, StoreSettings,
+};
 
-use crate::fixture::{Fixture, TIMELINE, create_cluster, generate_bytes};
+use crate::fixture::{Fixture, TIMELINE, create_cluster, generate_bytes, open_client};
 
 fn build_settings(fixture: &Fixture, prefix: &str) -> StoreSettings {
     let mut settings = fixture.service.get_store_settings(prefix);
@@ -64,6 +66,23 @@ async fn is_writable(fixture: &Fixture, prefix: &str) -> bool {
 async fn adopt_copy(fixture: &Fixture) -> Result<bool, StoreError> {
     let (old, new) = (open_prefix(fixture, "old"), open_prefix(fixture, "new"));
     new.adopt_store(AdoptionSource::Copy(&old)).await
+}
+
+#[tokio::test]
+async fn process_on_a_retired_store_confirms_no_catalog() {
+    let fixture = create_copied_cluster().await;
+    let store = open_prefix(&fixture, "old");
+    store.check_identity().await.unwrap().unwrap();
+    let client = open_client(&store, CatalogScope::All).await;
+    client.look_up_timelines(&[77.into()]).await.unwrap();
+    adopt_copy(&fixture).await.unwrap();
+    for result in [
+        client.look_up_timelines(&[77.into()]).await,
+        client.refresh_catalog().await,
+    ] {
+        let error = result.unwrap_err();
+        assert!(error.to_string().contains("is retired"), "{error}");
+    }
 }
 
 #[tokio::test]

@@ -370,6 +370,42 @@ async fn commit_counts_only_once_a_second_node_has_read_it() {
 }
 
 #[tokio::test]
+async fn client_whose_format_has_no_branches_is_refused_one() {
+    let fixture = Fixture::start(|_| {}).await;
+    let address = &fixture.cluster.get_log_node_addresses()[0];
+    let parent = fixture
+        .cluster
+        .run_command(&["timeline", "create", "--no-consumer"])
+        .await;
+    let branch = fixture
+        .cluster
+        .run_command(&["timeline", "branch", parent.trim()])
+        .await;
+    for (timeline, max_format_level, is_refused) in
+        [(&parent, 0, false), (&branch, 0, true), (&branch, 2, false)]
+    {
+        let request = WatchCatalogRequest {
+            sequence: 1,
+            timelines: vec![timeline.trim().to_owned()],
+            use_stored_format: true,
+            max_format_level,
+            ..Default::default()
+        };
+        let mut client = create_grpc_client(&fixture, Identity::Admin, address);
+        let watch = async {
+            let mut updates = client
+                .watch_catalog(stream::iter([request]))
+                .await?
+                .into_inner();
+            while updates.message().await?.unwrap().answered_sequence == 0 {}
+            Ok::<_, Status>(())
+        };
+        let expected = is_refused.then_some(Code::FailedPrecondition);
+        assert_eq!(watch.await.err().map(|status| status.code()), expected);
+    }
+}
+
+#[tokio::test]
 async fn tenant_cannot_make_a_node_decode_or_hold_much() {
     let fixture = Fixture::start(|settings| settings.use_tls = true).await;
     let address = &fixture.cluster.get_log_node_addresses()[0];
