@@ -51,7 +51,8 @@ pub struct Batch {
 
     /// Set by the recovery of a restored store: the version of the lost history that it has reached.
     pub content_version: Option<CatalogVersion>,
-    /// [`Catalog::get_recovery_version`], if it has changed.
+    /// [`Catalog::get_recovery_version`], if it has changed. Above `version`, it is the last of the
+    /// lost history's batches to which this one joins the chain.
     pub recovery_version: Option<CatalogVersion>,
     /// The version up to which the author's catalog may lack change versions. `None` if the author
     /// records none, as release 0.4.0.
@@ -215,11 +216,16 @@ impl Catalog {
             next.version = batch.version;
             // A recovery can join the chain to a later batch of a lower level.
             next.format_level = next.format_level.max(batch.format_level);
-            next.recovery_version = batch.recovery_version.unwrap_or(next.recovery_version);
+            // A joined batch is part of the recovery, and lacks the lost changes before it.
+            let is_joined = batch.version <= next.recovery_version;
+            let content_version = match next.last_recovery {
+                Some((_, content_version)) if is_joined => Some(content_version),
+                _ => batch.content_version,
+            };
+            next.last_recovery = content_version.map(|content| (batch.version, content));
+            next.recovery_version =
+                (next.recovery_version).max(batch.recovery_version.unwrap_or_default());
             next.note_unrecorded_fleet_changes(batch);
-            next.last_recovery = batch
-                .content_version
-                .map(|content| (batch.version, content));
             next.nodes
                 .extend(batch.nodes.iter().map(|node| (node.id, node.clone())));
             next.shards

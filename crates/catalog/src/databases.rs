@@ -139,13 +139,29 @@ impl Catalog {
     }
 
     /// Keeps each database of `histories` at its latest live timeline. Of two entries that conflict
-    /// or have one timeline, that of the longer history stays.
-    pub(super) fn merge_databases(&mut self, histories: [&Self; 2]) {
-        for database in histories.into_iter().flat_map(Self::iter_databases) {
-            if !self.tables.databases.contains_key(&database.timeline) {
-                _ = self.put_database(database.clone());
+    /// or have one timeline, that of the first history stays.
+    pub(super) fn merge_databases(&mut self, [first, second]: [&Self; 2]) {
+        self.tables.databases.clear();
+        self.tables.database_names.clear();
+        for (history, other) in [(first, second), (second, first)] {
+            for database in history.iter_databases() {
+                let timeline = database.timeline;
+                if !self.tables.databases.contains_key(&timeline)
+                    && !other.has_ended_name(history, timeline)
+                {
+                    _ = self.put_database(database.clone());
+                }
             }
         }
+    }
+
+    /// Returns whether the name that `outdated` has on `timeline` has moved on to a timeline that is deleted.
+    fn has_ended_name(&self, outdated: &Self, timeline: TimelineId) -> bool {
+        let mut gaps = self.tables.lineage_gaps.range(timeline.get_lineage_range());
+        self.find_database(timeline).is_none()
+            && gaps.any(|(&id, ())| {
+                id > timeline && id.has_lineage_of(timeline) && !outdated.is_lineage_gap(id)
+            })
     }
 }
 
@@ -292,6 +308,29 @@ mod tests {
                 .apply_changes([Change::DeleteTimeline(build_id(1, 2))])
                 .unwrap();
             expect_entries(&mut view, &catalog, &[("blog", build_id(2, 1))]);
+        }
+    }
+
+    #[test]
+    fn recovery_revives_no_name_that_has_ended_with_a_later_timeline() {
+        for is_named_again in [false, true] {
+            let mut backup = build_lineages();
+            put_database(&mut backup, "shop", build_id(1, 1), Some("a")).unwrap();
+            let mut lost = backup.clone();
+            put_database(&mut lost, "shop", build_id(1, 2), Some("a")).unwrap();
+            (lost.apply_changes([Change::DeleteTimeline(build_id(1, 2))])).unwrap();
+            if is_named_again {
+                put_database(&mut lost, "shop", build_id(1, 1), None).unwrap();
+            }
+            for catalogs in [[&backup, &lost], [&lost, &backup]] {
+                let mut recovered = backup.clone();
+                for known in catalogs {
+                    let batch = recovered.plan_recovery(known);
+                    recovered.apply_batches(&[batch]).unwrap();
+                }
+                assert_eq!(list_entries(&recovered), list_entries(&lost));
+                assert_eq!(recovered.get_database("shop"), lost.get_database("shop"));
+            }
         }
     }
 

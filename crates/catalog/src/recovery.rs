@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{CatalogVersion, NodeId};
 
-use super::{Batch, Catalog, ConsumerSpec, NodeSpec, NodeState, TimelineSpec};
+use super::{Batch, Catalog, ConsumerSpec, LaterCommits, NodeSpec, NodeState, TimelineSpec};
 
 impl Catalog {
     /// Returns the version, less what the batches of a recovery at the chain's end have added to it.
@@ -34,11 +34,20 @@ impl Catalog {
     /// catalog of the lost history, has beyond it. The result does not depend on the order in which
     /// several are added: generations and membership versions only rise, and deletions stay.
     pub fn plan_recovery(&self, known: &Self) -> Batch {
-        let is_later = known.get_content_version() >= self.get_content_version();
+        self.plan_recovery_after(known, &LaterCommits::default())
+    }
+
+    /// Like [`Self::plan_recovery`], but it keeps each entry that one of `commits` has set.
+    pub fn plan_recovery_after(&self, known: &Self, commits: &LaterCommits) -> Batch {
+        let merge = commits.find_missed_merge(known);
+        let merged_version = merge.map_or(self.get_content_version(), |(_, version)| version);
+        let has_later_settings = known.get_content_version() >= merged_version;
+        let is_later = has_later_settings && merge.is_none();
+        let known = &commits.update_entries(known, self);
         let mut next = self.clone();
         next.version = self.version.next();
         let content_version = self.get_content_version().max(known.get_content_version());
-        next.last_recovery = Some((next.version, content_version));
+        next.last_recovery = merge.is_none().then_some((next.version, content_version));
         next.recovery_version = next.version;
         next.format_level = self.format_level.max(known.format_level);
         for node in known.iter_nodes() {
@@ -70,6 +79,8 @@ impl Catalog {
         if is_later {
             next.tables = known.tables.clone();
             next.followers = known.followers.clone();
+        } else if has_later_settings {
+            next.tables.copy_settings(&known.tables);
         }
         next.tables.admissions =
             (self.tables.admissions.clone()).union_with(known.tables.admissions.clone(), Ord::max);
@@ -105,12 +116,19 @@ impl Catalog {
                 next.tables.links.entry(timeline).or_insert(link);
             }
         }
+        let gaps = (self.tables.lineage_gaps.keys()).chain(known.tables.lineage_gaps.keys());
+        gaps.for_each(|&timeline| next.update_lineage_gaps(timeline));
+        next.merge_timeline_policies([self, known]);
         next.merge_branches([self, known]);
         next.merge_retention(self, known);
         next.rebuild_pins();
         next.merge_deleted_bytes([self, known]);
         next.merge_holds([self, known]);
-        next.merge_databases([self, known]);
+        next.merge_databases(if has_later_settings {
+            [known, self]
+        } else {
+            [self, known]
+        });
         next.resume_incomplete_removals();
         next.compute_batch(self)
     }

@@ -79,6 +79,13 @@ macro_rules! define_tables {
                 $(list_map_entries(&self.$name, &versions.$name, base_version, &mut changes.$name);)*
             }
 
+            /// Replaces the maps of [`TableKind::Setting`] by those of `source`.
+            pub(super) fn copy_settings(&mut self, source: &Self) {
+                $(if TableKind::$kind == TableKind::Setting {
+                    self.$name = source.$name.clone();
+                })*
+            }
+
             pub(super) fn compute_changes(&self, previous: &Self) -> TableChanges {
                 TableChanges {
                     $($name: compute_map_changes(&previous.$name, &self.$name),)*

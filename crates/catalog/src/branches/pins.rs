@@ -190,10 +190,13 @@ impl Catalog {
             let (mut timeline, lsn) = (spec.id, self.get_archive_start_lsn(&spec));
             while visited.insert(timeline) {
                 match self.get_timeline(timeline) {
-                    Some(live) if lsn < self.get_archive_start_lsn(&live) => {
-                        self.tables.archive_starts.insert(timeline, lsn);
+                    // A chain with a gap can lack the entry of a branch, whose log then seems to begin
+                    // at its fork. A new entry would expire what lies below `lsn`.
+                    Some(_) => {
+                        if let Some(start_lsn) = self.tables.archive_starts.get_mut(&timeline) {
+                            *start_lsn = lsn.min(*start_lsn);
+                        }
                     }
-                    Some(_) => {}
                     None => deleted.push((timeline, spec.segment_size)),
                 }
                 let Some(&branch) = branches.get(&timeline) else {

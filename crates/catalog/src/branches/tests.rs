@@ -223,6 +223,25 @@ fn view_shows_a_branch_and_the_limit_of_its_parent() {
 }
 
 #[test]
+fn recovery_of_a_backup_that_lacks_the_creation_of_a_branch_expires_none_of_its_log() {
+    let (mut restored, mut lost) = (build_root(), build_root());
+    add_branch(&mut lost, 2, 1, 5000);
+    let mut joining = restored.plan_recovery(&restored);
+    let previous = lost.clone();
+    let (timeline, node) = (2.into(), Some(NodeId(5000)));
+    (lost.apply_changes([Change::SetConsumer { timeline, node }])).unwrap();
+    add_branch(&mut lost, 3, 2, 6000);
+    assert_eq!(expire_log(&mut lost, 3, 4096), 4096);
+    joining.recovery_version = Some(lost.get_version());
+    (restored.apply_batches(&[joining, lost.compute_batch(&previous)])).unwrap();
+    for known in [&build_root(), &lost] {
+        let batch = restored.plan_recovery(known);
+        restored.apply_batches(&[batch]).unwrap();
+    }
+    assert!(restored.compute_batch(&lost).is_empty());
+}
+
+#[test]
 fn recovery_keeps_the_log_of_a_branch_that_only_one_history_has() {
     let (mut restored, mut lost) = (build_root(), build_root());
     add_branch(&mut restored, 2, 1, 3000);

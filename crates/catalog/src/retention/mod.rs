@@ -326,6 +326,19 @@ impl Catalog {
         Ok(())
     }
 
+    /// Keeps the policy of each live timeline that only one of `histories` has.
+    pub(super) fn merge_timeline_policies(&mut self, [first, second]: [&Self; 2]) {
+        for (history, other) in [(first, second), (second, first)] {
+            for (&timeline, &policy) in &history.tables.timeline_policies {
+                if self.get_timeline(timeline).is_none() {
+                    self.tables.timeline_policies.remove(&timeline);
+                } else if other.get_timeline(timeline).is_none() {
+                    self.tables.timeline_policies.insert(timeline, policy);
+                }
+            }
+        }
+    }
+
     /// Takes the higher `archive_start_lsn` of both histories, except for a shard's timeline: its
     /// checkpoint has returned to that of `restored`, and needs the log from there on.
     pub(super) fn merge_retention(&mut self, restored: &Self, known: &Self) {

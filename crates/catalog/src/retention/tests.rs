@@ -252,6 +252,21 @@ fn view_shows_the_archive_start_until_the_deletion() {
 }
 
 #[test]
+fn recovery_keeps_the_policy_of_a_timeline_that_only_the_shorter_history_has() {
+    let mut longer = create_catalog(None);
+    let (mut shorter, scope) = (longer.clone(), RetentionScope::Timeline(77.into()));
+    create_timelines(&mut shorter, &[TimelineRequest::new(77.into())]).unwrap();
+    let policy = Some(RetentionPolicy::default());
+    (shorter.apply_changes([Change::SetRetentionPolicy { scope, policy }])).unwrap();
+    (0..3).for_each(|_| longer.apply_changes([]).unwrap());
+    for (mut restored, known) in [(shorter.clone(), &longer), (longer.clone(), &shorter)] {
+        let batch = restored.plan_recovery(known);
+        restored.apply_batches(&[batch]).unwrap();
+        assert_eq!(restored.get_retention_policy(scope), policy);
+    }
+}
+
+#[test]
 fn recovery_keeps_an_expiry_unless_a_restored_checkpoint_may_need_the_log() {
     for (consumer, segment_count) in [(Some(ConsumerSpec::NONE), 5), (None, 2)] {
         let mut restored = create_catalog(consumer);

@@ -20,7 +20,10 @@ pub(super) async fn is_disk_refused(
     known: &Catalog,
     history: &HistoryFile,
 ) -> Result<bool, StoreError> {
-    if retry_transient(|| store.find_catalog_position(known.get_position())).await? == Some(false) {
+    let position = known.get_position();
+    if retry_transient(|| store.find_catalog_position(position)).await? == Some(false)
+        || retry_transient(|| store.is_position_joined(position)).await?
+    {
         return Ok(true);
     }
     let Some(counter) = history.get_write_counter() else {

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use walbroker_catalog::{Catalog, CatalogPosition, CatalogScope};
+use futures::{StreamExt, TryStreamExt, stream};
+use walbroker_catalog::{Catalog, CatalogPosition, CatalogScope, LaterCommits};
 use walbroker_core::CatalogVersion;
 
 use super::archive_copy::read_archived_timelines;
 use super::cache::CatalogCache;
-use super::chain::apply_batches;
+use super::chain::{MAX_PARALLEL_READS, apply_batches};
 use super::deletion_log::read_deletions;
 use super::format::encode_batch;
 use crate::blocking::run_blocking;
-use crate::keys::{BATCHES_PREFIX, format_batch_key, parse_version};
+use crate::keys::{BATCHES_PREFIX, SNAPSHOTS_PREFIX, format_batch_key, parse_version};
 use crate::{RemoteStore, StoreError};
 
 /// Reads a node's catalog cache without a store, with a tombstone for each archived deletion
@@ -81,14 +82,15 @@ impl RemoteStore {
             true => known.clone(),
             false => known.to_ancestor(&catalog),
         };
-        let batches = self.list_objects(BATCHES_PREFIX).await?;
-        let versions = (batches.iter()).filter_map(|object| parse_version(&object.key));
-        let last_stored_version = versions.max().unwrap_or(version);
+        let last_stored_version = self.find_last_stored_version(&catalog).await?;
+        let mut commits = self.read_later_commits(&catalog, known).await?;
+        let mut content_version = catalog.get_content_version();
         let (mut is_merged, mut reported_entries) = (false, BTreeSet::new());
         loop {
+            let is_late = commits.is_disk_late(known);
             let mut batch = if is_merged {
                 let mut padding = catalog.plan_batch([])?;
-                padding.content_version = Some(catalog.get_content_version());
+                padding.content_version = (!is_late).then(|| catalog.get_content_version());
                 padding
             } else {
                 // A concurrent run may have added the other candidate since the last attempt.
@@ -104,25 +106,33 @@ impl RemoteStore {
                 let timelines = timelines.chain(known.iter_tombstones()).collect();
                 self.load_tombstones(&catalog, timelines)
                     .await?
-                    .plan_recovery(known)
+                    .plan_recovery_after(known, &commits)
             };
-            if batch.is_empty()
+            let is_complete = batch.is_empty()
                 && catalog.get_version() > known.get_version()
                 && catalog.get_version() >= last_stored_version
                 && (is_merged || !is_history_lost)
-                && catalog.get_content_version() >= known.get_content_version()
-            {
+                && (is_late || catalog.get_content_version() >= known.get_content_version());
+            if !is_complete {
+                is_history_lost |= !batch.is_empty();
+                batch.recovery_version = is_history_lost.then_some(batch.version);
+            } else if is_late && is_merged && !catalog.is_recovering() {
+                // After a second restore, later disks must outrank the backup, and not these batches.
+                (batch.content_version, batch.recovery_version) = (Some(content_version), None);
+            } else {
                 self.write_snapshot(&catalog).await?;
                 return Ok(catalog);
             }
-            is_history_lost |= !batch.is_empty();
-            batch.recovery_version = is_history_lost.then_some(batch.version);
             // A process that was running during the restore may have stored a batch beyond the end.
             // It is part of the lost history, and cannot be deleted, so the chain is joined to it.
             let successor = self
                 .read_batch(format_batch_key(batch.version.next()))
                 .await?;
             let id = successor.and_then(|successor| successor.predecessor);
+            if id.is_some() {
+                let joined = self.read_batches_after(batch.version).await?;
+                batch.recovery_version = joined.last().map(|last| last.version);
+            }
             batch.id = Some(id.unwrap_or_else(|| rand::random::<u128>().into()));
             let batches = if self
                 .append_batch(batch.version, encode_batch(&batch))
@@ -134,8 +144,69 @@ impl RemoteStore {
                 is_merged = false;
                 self.read_batches_after(catalog.get_version()).await?
             };
+            batches.iter().for_each(|batch| commits.add_batch(batch));
             catalog = apply_batches(catalog, batches).await?;
+            if !is_merged {
+                content_version = catalog.get_content_version();
+            }
         }
+    }
+
+    /// Returns whether a recovery has written the batch at `position` with the id of a lost one, to
+    /// join the chain to that one's successor. The chain then lacks the history of `position`.
+    pub async fn is_position_joined(&self, position: CatalogPosition) -> Result<bool, StoreError> {
+        let batch = self.read_batch(format_batch_key(position.version)).await?;
+        Ok(batch.is_some_and(|batch| batch.recovery_version > Some(batch.version)))
+    }
+
+    /// Returns the version that a recovery of `catalog` must reach, so that the chain includes every
+    /// stored batch, and has another batch at each snapshot of the lost history.
+    async fn find_last_stored_version(
+        &self,
+        catalog: &Catalog,
+    ) -> Result<CatalogVersion, StoreError> {
+        let find_last_version = async |prefix| {
+            let objects = self.list_objects(prefix).await?;
+            let versions = objects
+                .iter()
+                .filter_map(|object| parse_version(&object.key));
+            Ok::<_, StoreError>(versions.max().unwrap_or_default())
+        };
+        let (batch_version, snapshot_version) = tokio::try_join!(
+            find_last_version(BATCHES_PREFIX),
+            find_last_version(SNAPSHOTS_PREFIX)
+        )?;
+        Ok(match snapshot_version > catalog.get_version() {
+            true => batch_version.max(snapshot_version.next()),
+            false => batch_version,
+        })
+    }
+
+    /// Reads the chain backwards from `catalog`, for as long as its batches can be later than `known`.
+    async fn read_later_commits(
+        &self,
+        catalog: &Catalog,
+        known: &Catalog,
+    ) -> Result<LaterCommits, StoreError> {
+        let (mut commits, mut version) = (LaterCommits::default(), catalog.get_version());
+        let mut batches = stream::iter((1..=version.0).rev())
+            .map(|version| self.read_batch(format_batch_key(CatalogVersion(version))))
+            .buffered(MAX_PARALLEL_READS as usize);
+        while commits.needs_batch(version, catalog, known) {
+            let Some(batch) = batches.try_next().await?.flatten() else {
+                // A backup can lack batches below its snapshot, and those are in no recovery.
+                if catalog.get_recovery_version() > known.get_recovery_version() {
+                    tracing::error!(
+                        "the store no longer has batch {version} of the catalog, so it keeps every policy and limit, whatever this disk has. Check them after the recovery"
+                    );
+                    commits.add_missing_batch(catalog);
+                }
+                break;
+            };
+            commits.add_batch(&batch);
+            version = batch.base_version;
+        }
+        Ok(commits)
     }
 }
 

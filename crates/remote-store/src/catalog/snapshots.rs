@@ -91,7 +91,10 @@ impl RemoteStore {
         }
         let objects = ignore_transient_error(self.list_objects(SNAPSHOTS_PREFIX).await)?;
         for object in objects.into_iter().flatten().rev() {
-            if let Some(catalog) = skip_damage(self.load_snapshot(&object.key, scope).await)? {
+            // A backup can have a snapshot beyond its batches, whose versions a recovery has used again.
+            if let Some(catalog) = skip_damage(self.load_snapshot(&object.key, scope).await)?
+                && self.find_catalog_position(catalog.get_position()).await? != Some(false)
+            {
                 return Ok(Some(catalog));
             }
         }

@@ -13,5 +13,6 @@ mod identity;
 mod objects;
 mod partials;
 mod pruning;
+mod recovery_order;
 mod snapshots;
 mod validation;
