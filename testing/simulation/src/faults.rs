@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use walbroker_core::NodeId;
+use walbroker_core::{NodeId, TimelineId};
 use walbroker_log_node_core::DiskVerification;
 
 use crate::disk::Disk;
@@ -46,6 +46,12 @@ pub enum Fault {
         latency: Duration,
         bytes_per_second: u64,
     },
+    /// The bodies of all nodes' requests, page servers' included, cross one link in the order of their arrival.
+    SharedStoreLink {
+        bytes_per_second: u64,
+    },
+    /// Writes of the timeline's segments and checkpoints time out on every node, and have no effect.
+    SlowKeys(TimelineId),
     /// One in 50 packets, disk writes and store requests takes seconds.
     LatencySpikes,
 }

@@ -119,6 +119,15 @@ impl StoreRequest {
         };
         BudgetedRequest { group, body_bytes }
     }
+
+    fn has_slow_key(&self, faults: &[Fault]) -> bool {
+        let timeline = match self {
+            Self::PutSegment(timeline, ..) => *timeline,
+            Self::Checkpoint(task, _) => to_timeline(task.shard),
+            _ => return false,
+        };
+        faults.contains(&Fault::SlowKeys(timeline))
+    }
 }
 
 #[derive(Debug)]
@@ -140,6 +149,8 @@ pub(crate) struct ObjectStore {
     budgets: HashMap<(ProcessId, Discriminant<StoreRequest>), RetryBudget>,
     /// When each node's link to a [`Fault::SlowStore`] becomes idle.
     link_idle_times: BTreeMap<NodeId, Duration>,
+    /// When the [`Fault::SharedStoreLink`] does.
+    shared_link_idle_time: Duration,
 }
 
 impl ObjectStore {
@@ -193,6 +204,18 @@ impl ObjectStore {
     }
 }
 
+/// Returns the time until `byte_count` has crossed a link that is busy until `idle_time`.
+fn occupy_link(
+    idle_time: &mut Duration,
+    now: Duration,
+    byte_count: u64,
+    bytes_per_second: u64,
+) -> Duration {
+    *idle_time =
+        now.max(*idle_time) + Duration::from_micros(byte_count * 1_000_000 / bytes_per_second);
+    *idle_time - now
+}
+
 impl World {
     /// Answers with [`Input::StoreReply`].
     pub(crate) fn send_store_request(&mut self, process: ProcessId, request: StoreRequest) {
@@ -203,7 +226,14 @@ impl World {
             let reply = Input::StoreReply(request, StoreReply::Failure);
             return self.schedule_input(TRIAL_INTERVAL, process, reply);
         }
-        let latency = self.draw_latency() + self.reserve_link(process.node, budgeted.body_bytes);
+        if request.has_slow_key(&self.faults) {
+            budget.record_result(now, budgeted, false);
+            let reply = Input::StoreReply(request, StoreReply::Failure);
+            return self.schedule_input(STORE_TIMEOUT, process, reply);
+        }
+        let latency = self.draw_latency()
+            + self.reserve_link(process.node, budgeted.body_bytes)
+            + self.reserve_shared_link(&request);
         let (effect_delay, has_failed) = match self.find_store_fault(process.node) {
             Some(StoreFault::Refusal) => (None, true),
             Some(StoreFault::LostReply) if matches!(request, StoreRequest::ReadPartials(..)) => {
@@ -394,11 +424,29 @@ impl World {
             Some((latency, _)) if body_bytes == 0 => latency,
             Some((latency, bytes_per_second)) => {
                 let idle_time = self.store.link_idle_times.entry(node).or_default();
-                *idle_time = self.now.max(*idle_time)
-                    + Duration::from_micros(body_bytes * 1_000_000 / bytes_per_second);
-                *idle_time - self.now + latency
+                occupy_link(idle_time, self.now, body_bytes, bytes_per_second) + latency
             }
         }
+    }
+
+    /// Returns the time that a [`Fault::SharedStoreLink`] adds. A checkpoint has the size of its log.
+    fn reserve_shared_link(&mut self, request: &StoreRequest) -> Duration {
+        let rate = self.faults.iter().find_map(|fault| match *fault {
+            Fault::SharedStoreLink { bytes_per_second } => Some(bytes_per_second),
+            _ => None,
+        });
+        let body_bytes = match request {
+            StoreRequest::Checkpoint(task, manifest) => {
+                let stored = self.store.manifests.get(&to_timeline(task.shard));
+                stored.map_or(0, |stored| manifest.lsn.0.saturating_sub(stored.lsn.0))
+            }
+            _ => request.to_budgeted_request().body_bytes,
+        };
+        let Some(bytes_per_second) = rate.filter(|_| body_bytes > 0) else {
+            return Duration::ZERO;
+        };
+        let idle_time = &mut self.store.shared_link_idle_time;
+        occupy_link(idle_time, self.now, body_bytes, bytes_per_second)
     }
 
     fn find_store_fault(&self, node: NodeId) -> Option<StoreFault> {

@@ -2,8 +2,7 @@
 //!
 //! See `journal/slow-store.md`.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -27,15 +26,20 @@ const MIN_WINDOW_DIVISOR: u64 = 128;
 const MAX_QUEUE_DURATION: Duration = Duration::from_secs(4);
 /// A single failure this soon after a success is no outage.
 const SUCCESS_VALIDITY: Duration = Duration::from_secs(2);
+/// Nor are failed retries, for this much longer.
+const RETRY_OUTAGE_DURATION: Duration = Duration::from_secs(8);
 
 /// The next segment of a timeline. The least one starts first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct WaitingUpload {
     /// False goes first, so that a quiet timeline does not wait for the backlog of a busy one.
     pub(crate) follows_upload: bool,
+    /// For a retry, when it was queued, so that failing timelines take turns.
     pub(crate) commit_time: Instant,
     pub(crate) timeline: TimelineId,
     pub(crate) byte_count: u64,
+    /// Whether the timeline's uploads have not advanced since one failed on this node.
+    pub(crate) is_retry: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +48,7 @@ struct ActiveUpload {
     start_time: Instant,
     /// [`UploadQueue::byte_micros`] at `start_time`.
     start_byte_micros: u128,
+    is_retry: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,9 +64,18 @@ struct PendingVerification {
 /// A store with a long latency needs many requests in flight, and one with little bandwidth times
 /// all of them out. So the window doubles with each round trip while segments wait, and is limited
 /// to what the measured rate transfers in [`TARGET_DURATION`].
+///
+/// A timeline that fails again may have slow keys, which says nothing about the link. Such a failure
+/// therefore limits only the retries.
 #[derive(Debug)]
 pub(crate) struct UploadQueue {
-    waiting: BinaryHeap<Reverse<WaitingUpload>>,
+    waiting: BTreeSet<WaitingUpload>,
+    waiting_retries: BTreeSet<WaitingUpload>,
+    /// It is 1 after a failed retry, and each successful one adds 1.
+    max_retry_count: usize,
+    /// After a timeout has taken the whole window, the newest segments go first until this time, and retries
+    /// last. Slow keys collect among the oldest, also on nodes that have not tried them yet.
+    reversal_end_time: Instant,
     active: FxHashMap<(TimelineId, SegmentIndex), ActiveUpload>,
     max_active_count: usize,
     active_bytes: u64,
@@ -93,7 +107,10 @@ pub(crate) struct UploadQueue {
 impl UploadQueue {
     pub(crate) fn new(transfer_bytes: u64, max_active_count: usize) -> Self {
         Self {
-            waiting: BinaryHeap::new(),
+            waiting: BTreeSet::new(),
+            waiting_retries: BTreeSet::new(),
+            max_retry_count: max_active_count,
+            reversal_end_time: Instant::ZERO,
             active: FxHashMap::default(),
             max_active_count,
             active_bytes: 0,
@@ -139,25 +156,52 @@ impl UploadQueue {
     }
 
     pub(crate) fn iter_waiting_timelines(&self) -> impl Iterator<Item = TimelineId> {
-        self.waiting.iter().map(|upload| upload.0.timeline)
+        (self.waiting.iter().chain(&self.waiting_retries)).map(|upload| upload.timeline)
     }
 
     pub(super) fn push_upload(&mut self, upload: WaitingUpload) {
-        self.waiting.push(Reverse(upload));
+        self.get_waiting_mut(upload.is_retry).insert(upload);
+    }
+
+    fn get_waiting_mut(&mut self, is_retry: bool) -> &mut BTreeSet<WaitingUpload> {
+        match is_retry {
+            true => &mut self.waiting_retries,
+            false => &mut self.waiting,
+        }
+    }
+
+    fn has_waiting_upload(&self) -> bool {
+        !self.waiting.is_empty() || !self.waiting_retries.is_empty()
     }
 
     /// Returns the timeline that may start one upload now.
     pub(crate) fn pop_admissible(&mut self) -> Option<TimelineId> {
-        if !self.is_next_admissible() {
-            return None;
-        }
-        self.waiting.pop().map(|upload| upload.0.timeline)
+        let upload = self
+            .find_next_upload()
+            .filter(|upload| self.has_space_for(upload.byte_count))?;
+        self.get_waiting_mut(upload.is_retry).remove(&upload);
+        Some(upload.timeline)
     }
 
-    fn is_next_admissible(&self) -> bool {
-        let Some(&Reverse(WaitingUpload { byte_count, .. })) = self.waiting.peek() else {
-            return false;
+    fn find_next_upload(&self) -> Option<WaitingUpload> {
+        let first_following = WaitingUpload {
+            follows_upload: true,
+            ..WaitingUpload::default()
         };
+        let count_retries = || self.active.values().filter(|it| it.is_retry).count();
+        let retry =
+            (self.waiting_retries.first()).filter(|_| count_retries() < self.max_retry_count);
+        let first = self.waiting.first();
+        let next = match self.integral_time < self.reversal_end_time {
+            true => (self.waiting.range(..first_following).next_back())
+                .or(first)
+                .or(retry),
+            false => first.into_iter().chain(retry).min(),
+        };
+        next.copied()
+    }
+
+    fn has_space_for(&self, byte_count: u64) -> bool {
         // The largest upload is exempt, so that any size proceeds, and small ones pass beside it.
         let excess_bytes = (self.active_bytes + byte_count).saturating_sub(self.window_bytes);
         let mut sizes = self.active.values().map(|upload| upload.byte_count);
@@ -171,6 +215,7 @@ impl UploadQueue {
         timeline: TimelineId,
         segment: SegmentIndex,
         byte_count: u64,
+        is_retry: bool,
     ) {
         self.advance_integral(now);
         self.active_bytes += byte_count;
@@ -178,6 +223,7 @@ impl UploadQueue {
             byte_count,
             start_time: now,
             start_byte_micros: self.byte_micros,
+            is_retry,
         };
         self.active.insert((timeline, segment), upload);
     }
@@ -221,13 +267,22 @@ impl UploadQueue {
             return;
         };
         self.advance_integral(now);
-        let window_bytes = if has_failed {
+        if has_failed && self.active.is_empty() && now - upload.start_time >= TARGET_DURATION {
+            self.reversal_end_time = now + MAX_QUEUE_DURATION;
+        }
+        let window_bytes = if has_failed && upload.is_retry {
+            let is_outage = now >= self.success_expiry + RETRY_OUTAGE_DURATION;
+            self.failure_count = self.failure_count.saturating_add(is_outage.into());
+            self.max_retry_count = 1;
+            self.window_bytes
+        } else if has_failed {
             self.failure_count = self.failure_count.saturating_add(1);
             self.window_bytes
                 .min(self.active_bytes)
                 .saturating_sub(upload.byte_count)
         } else {
             (self.failure_count, self.success_expiry) = (0, now + SUCCESS_VALIDITY);
+            self.max_retry_count += usize::from(upload.is_retry);
             let duration = now - upload.start_time;
             let weight = upload.byte_count as f64 / self.active_bytes.max(self.window_bytes) as f64;
             self.mean_duration =
@@ -238,8 +293,9 @@ impl UploadQueue {
                 .map_or(self.active_bytes, |byte_count| byte_count as u64);
             let sample = duration.as_secs_f64() / shared_bytes as f64;
             let mean = self.seconds_per_byte.unwrap_or(sample);
-            self.seconds_per_byte =
-                (!self.waiting.is_empty()).then_some(mean + weight * (sample - mean));
+            self.seconds_per_byte = self
+                .has_waiting_upload()
+                .then_some(mean + weight * (sample - mean));
             self.compute_window(upload, duration, shared_bytes)
         };
         self.window_bytes = window_bytes.clamp(
@@ -255,7 +311,10 @@ impl UploadQueue {
     /// outage, and the disk budget limits them.
     pub(crate) fn update_limit(&mut self, now: Instant, backlogs: Vec<u64>) {
         // A segment that the current tick has queued may not have to wait at all.
-        let is_saturated = !self.is_next_admissible();
+        // Retries that wait for a failing one need no bandwidth.
+        let is_saturated = (self.find_next_upload()).map_or(self.max_retry_count > 1, |upload| {
+            !self.has_space_for(upload.byte_count)
+        });
         self.max_backlog_bytes = backlogs
             .iter()
             .copied()
@@ -315,7 +374,7 @@ impl UploadQueue {
             let probing_bytes = if duration < target { shared_bytes } else { 0 };
             target_bytes = target_bytes.max(probing_bytes.max(initial_bytes) + upload.byte_count);
         }
-        let needed_bytes = if self.waiting.is_empty() {
+        let needed_bytes = if !self.has_waiting_upload() {
             // A window that is not in use is no evidence of what the store can take now.
             self.window_bytes
                 .min(initial_bytes.max(2 * self.active_bytes))
@@ -365,6 +424,7 @@ mod tests {
             commit_time: Instant::ZERO,
             timeline,
             byte_count,
+            is_retry: false,
         };
         queue.push_upload(waiting);
         // Each request's segment, start time, unsent bytes, and time of its last byte.
@@ -373,7 +433,7 @@ mod tests {
         let (mut max_duration, mut peak_bytes) = (Duration::ZERO, 0);
         for now in (0..6000).map(|step| Instant::ZERO + STEP * step) {
             while queue.pop_admissible().is_some() {
-                queue.start_upload(now, timeline, segment, byte_count);
+                queue.start_upload(now, timeline, segment, byte_count, false);
                 requests.push((segment, now, byte_count, now));
                 segment = segment.next();
                 queue.push_upload(waiting);
@@ -429,6 +489,56 @@ mod tests {
         }
     }
 
+    /// Three timelines' uploads hang for 10 s, and 20 s as retries. Another one completes a segment every 3 s.
+    #[test]
+    fn hanging_timelines_make_no_other_segment_late() {
+        const SEGMENT_BYTES: u64 = 16 << 20;
+        let mut queue = UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT);
+        let create_upload = |id: u32, is_retry| WaitingUpload {
+            follows_upload: false,
+            commit_time: Instant::ZERO + Duration::from_secs(id.into()),
+            timeline: u128::from(id).into(),
+            byte_count: SEGMENT_BYTES,
+            is_retry,
+        };
+        (0..3).for_each(|id| queue.push_upload(create_upload(id, false)));
+        let (mut requests, mut failed_ids, mut delays) = (Vec::new(), Vec::new(), Vec::new());
+        for second in 3..300 {
+            let now = Instant::ZERO + Duration::from_secs(second.into());
+            for (id, _) in Vec::from_iter(requests.extract_if(.., |(_, end)| *end == second)) {
+                queue.finish_upload(now, u128::from(id).into(), SegmentIndex(0), id < 3);
+                if id < 3 {
+                    failed_ids.push(id);
+                    queue.push_upload(WaitingUpload {
+                        commit_time: now,
+                        ..create_upload(id, true)
+                    });
+                } else {
+                    delays.push(second - id);
+                }
+            }
+            if (15..240).contains(&second) && second % 3 == 0 {
+                queue.push_upload(create_upload(second, false));
+            }
+            while let Some(timeline) = queue.pop_admissible() {
+                let id = timeline.low as u32;
+                let is_retry = failed_ids.contains(&id);
+                queue.start_upload(now, timeline, SegmentIndex(0), SEGMENT_BYTES, is_retry);
+                let duration = [10, 20][usize::from(is_retry)];
+                requests.push((id, second + if id < 3 { duration } else { 1 }));
+            }
+        }
+        assert_eq!(delays.len(), 75);
+        assert!(delays.iter().all(|&delay| delay < 30), "{delays:?}");
+        for id in 0..3 {
+            let attempt_count = failed_ids.iter().filter(|&&it| it == id).count();
+            assert!(
+                attempt_count >= 3,
+                "timeline {id} is not retried: {failed_ids:?}"
+            );
+        }
+    }
+
     #[test]
     fn segment_that_can_start_at_once_sets_no_limit() {
         let mut queue = UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT);
@@ -437,6 +547,7 @@ mod tests {
             commit_time: Instant::ZERO,
             timeline: TimelineId::from(0),
             byte_count: 1024,
+            is_retry: false,
         });
         queue.update_limit(Instant::ZERO, vec![1024]);
         assert!(queue.get_limit().is_none() && !queue.is_limit_exceeded());
@@ -454,9 +565,10 @@ mod tests {
             commit_time: now,
             timeline,
             byte_count: TRANSFER_BYTES,
+            is_retry: false,
         });
         (0..10).for_each(|index| {
-            queue.start_upload(now, timeline, SegmentIndex(index), TRANSFER_BYTES)
+            queue.start_upload(now, timeline, SegmentIndex(index), TRANSFER_BYTES, false)
         });
         for (segment, has_failed) in (0..).map(SegmentIndex).zip([false, true, false]) {
             let digest = Default::default();

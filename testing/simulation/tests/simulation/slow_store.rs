@@ -111,6 +111,58 @@ fn only_the_writers_that_exceed_the_store_are_slowed() {
     }
 }
 
+/// The window has the default size in segments, so that one hanging upload can take all of it.
+#[test]
+fn slow_keys_make_no_segment_of_another_timeline_late() {
+    for seed in 0..8 {
+        let mut simulation = start_scenario_with(SimulationSettings {
+            seed,
+            log_node: LogNodeSettings {
+                transfer_bytes: 2 * SEGMENT_BYTES,
+                ..LogNodeSettings::default()
+            },
+            ..SimulationSettings::default()
+        });
+        let timelines = add_timelines(&mut simulation, 9);
+        let (slow, healthy) = timelines.split_at(3);
+        for &timeline in slow {
+            simulation.add_fault(Fault::SlowKeys(timeline));
+            simulation.append_bytes(WRITER, timeline, 3 * SEGMENT_BYTES);
+        }
+        let loads = Vec::from_iter(healthy.iter().map(|&timeline| (timeline, 3)));
+        for outcome in offer_load(&mut simulation, 150, &loads) {
+            assert_eq!(outcome.committed_bytes, 150 * 20 * 3, "seed {seed}");
+            let wait = outcome.max_upload_wait;
+            assert!(wait < Duration::from_secs(30), "seed {seed}: {wait:?}");
+        }
+        simulation.check_recovery();
+    }
+}
+
+#[test]
+fn fleet_recovers_from_an_overload_of_a_link_that_segments_and_checkpoints_share() {
+    let mut simulation = start_small_fleet();
+    let timelines = add_timelines(&mut simulation, 4);
+    let link = Fault::SharedStoreLink {
+        bytes_per_second: 40 * SEGMENT_BYTES,
+    };
+    simulation.add_fault(link);
+    let create_loads = |byte_count| Vec::from_iter(timelines.iter().map(|&it| (it, byte_count)));
+    // Each byte crosses the link twice, so this is twice its capacity.
+    for outcome in offer_load(&mut simulation, 60, &create_loads(SEGMENT_BYTES / 2)) {
+        let (wait, byte_count) = (outcome.max_upload_wait, outcome.committed_bytes);
+        assert!(wait < Duration::from_secs(30), "{wait:?}");
+        assert!(byte_count < 60 * 8 * SEGMENT_BYTES, "{byte_count}");
+    }
+    // The writers' buffers drain.
+    offer_load(&mut simulation, 120, &create_loads(20));
+    for outcome in offer_load(&mut simulation, 20, &create_loads(20)) {
+        assert!(outcome.committed_bytes.abs_diff(20 * 20 * 20) <= 20);
+        assert!(outcome.max_upload_wait < Duration::from_secs(2));
+    }
+    simulation.check_recovery();
+}
+
 #[test]
 fn outage_slows_no_writer_and_its_backlog_stops_none() {
     let mut simulation = start_small_fleet();

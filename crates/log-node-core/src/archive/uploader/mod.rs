@@ -41,6 +41,8 @@ struct Backlog {
     is_inherited: bool,
     /// An upload has failed since `progress_time`, under the current confirmation of the lease.
     has_failed: bool,
+    /// An upload from this node has failed, and `uploaded_lsn` has not advanced since.
+    is_retrying: bool,
     retry_time: Instant,
     round: Option<LeaseRound>,
     /// The last epoch for which this replica abandoned its probe in favour of another candidate.
@@ -155,7 +157,8 @@ impl Uploader {
         match outcome {
             UploadOutcome::Stored => drop(backlog.stored_segments.insert(segment)),
             UploadOutcome::Failed => {
-                (backlog.retry_time, backlog.has_failed) = (now + FAILURE_RETRY_DELAY, true)
+                backlog.retry_time = now + FAILURE_RETRY_DELAY;
+                (backlog.has_failed, backlog.is_retrying) = (true, true);
             }
             UploadOutcome::Mismatch => {
                 // It lasts until an operator removes the wrong object.
@@ -209,6 +212,7 @@ impl Uploader {
         backlog.is_inherited |= context.now - backlog.progress_time >= stall_timeout
             && context.store.get_healthy_duration() < stall_timeout / 3;
         backlog.record_progress(context.now);
+        backlog.is_retrying = false;
         backlog.stored_segments = backlog.stored_segments.split_off(&next_segment);
         backlog.commit_times.remove_stored(lsn);
     }
@@ -252,10 +256,12 @@ impl Uploader {
             backlog.is_queued = true;
             let start_lsn = replica.spec.segment_size.get_range(segment).start;
             context.uploads.push_upload(WaitingUpload {
+                is_retry: backlog.is_retrying,
                 follows_upload: start_lsn > self.uploaded_lsn,
                 commit_time: backlog
                     .commit_times
                     .find_time(start_lsn)
+                    .filter(|_| !backlog.is_retrying)
                     .unwrap_or(context.now),
                 timeline: replica.spec.id,
                 byte_count: replica.spec.segment_size.to_bytes(),
@@ -351,9 +357,9 @@ impl Uploader {
         segment: SegmentIndex,
     ) {
         let (timeline, segment_size) = (replica.spec.id, replica.spec.segment_size);
-        context
-            .uploads
-            .start_upload(context.now, timeline, segment, segment_size.to_bytes());
+        let is_retry = (self.backlog.as_ref()).is_some_and(|backlog| backlog.is_retrying);
+        let byte_count = segment_size.to_bytes();
+        (context.uploads).start_upload(context.now, timeline, segment, byte_count, is_retry);
         context.record_event(match epoch {
             Some(epoch) => Event::UploadStarted {
                 timeline,
