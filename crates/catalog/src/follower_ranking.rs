@@ -1,9 +1,12 @@
-//! Chooses the page server that should follow each shard. Every release must compute the same one.
+//! Chooses the page server that should follow each shard.
 //!
-//! Each shard ranks the page servers by their distance in id order from its first owner, because
-//! adjacent ids stream from almost the same log nodes. The follower is the first one outside the
-//! owner's rack. The ranking does not depend on the owner, so a shard that passes to its follower and
-//! back always keeps one server that has replayed it, and a new server affects only its neighbours.
+//! Each shard ranks the page servers by their distance in id order from its successor, or else its owner,
+//! because adjacent ids stream from almost the same log nodes. The follower is the first one outside the
+//! owner's rack. Followers are therefore as balanced as owners, and a new server affects only its
+//! neighbours. A shard that passes to its follower names the previous owner as its successor, so its
+//! ranking stays, and it always keeps one server that has replayed it.
+//!
+//! Processes that compute different followers only replay or ask a server in vain: see [`super::followers`].
 
 use std::collections::BTreeSet;
 
@@ -16,6 +19,8 @@ struct Server {
     id: NodeId,
     rack: RackKey,
     is_eligible: bool,
+    /// It is active, but has no role in any shard.
+    is_evicted: bool,
 }
 
 /// All page servers in id order. Drained ones keep their position, so that a drain changes no other follower.
@@ -31,29 +36,48 @@ impl FollowerRanking {
             id: node.id,
             rack: RackKey::new(&node.rack),
             is_eligible: node.state == NodeState::Active && candidates.contains(&node.id),
+            is_evicted: node.state == NodeState::Active && !candidates.contains(&node.id),
         })))
     }
 
-    /// Returns an eligible server, outside the owner's rack if there is one.
-    pub(super) fn find_follower(&self, shard: &ShardSpec) -> Option<NodeId> {
-        let owner = &self.0[self
-            .0
-            .binary_search_by_key(&shard.owner, |server| server.id)
-            .ok()?];
-        let mut candidates = rank_servers(&self.0, shard)
+    /// Returns an eligible server, outside the owner's rack if there is one. While the shard's first owner is
+    /// evicted, `follower` ranks first: the shard may return, and the survivors have enough to load.
+    pub(super) fn find_follower(
+        &self,
+        shard: &ShardSpec,
+        follower: Option<NodeId>,
+        successor: Option<NodeId>,
+    ) -> Option<NodeId> {
+        let owner = self.find_server(shard.owner)?;
+        let is_displaced = (self.find_server(shard.first_owner)).is_some_and(|it| it.is_evicted);
+        let kept = follower
+            .filter(|_| is_displaced)
+            .and_then(|node| self.find_server(node));
+        let mut candidates = (kept.into_iter())
+            .chain(rank_servers(
+                &self.0,
+                shard,
+                successor.unwrap_or(shard.owner),
+            ))
             .filter(|server| server.is_eligible && server.id != owner.id);
         let follower = candidates.clone().find(|server| server.rack != owner.rack);
         Some(follower.or_else(|| candidates.next())?.id)
     }
+
+    fn find_server(&self, node: NodeId) -> Option<&Server> {
+        let index = self.0.binary_search_by_key(&node, |server| server.id);
+        self.0.get(index.ok()?)
+    }
 }
 
-/// Iterates over every server at least once: the first owner, and then both sides alternately.
+/// Iterates over every server at least once: `origin`, and then both sides alternately.
 fn rank_servers<'a>(
     ring: &'a [Server],
     shard: &ShardSpec,
+    origin: NodeId,
 ) -> impl Iterator<Item = &'a Server> + Clone {
     let count = ring.len() as isize;
-    let origin = ring.partition_point(|server| server.id < shard.first_owner) as isize;
+    let origin = ring.partition_point(|server| server.id < origin) as isize;
     let get_server = move |offset: isize| &ring[(origin + offset).rem_euclid(count) as usize];
     let count_same_rack = |side: isize| {
         (1..count)

@@ -114,17 +114,15 @@ impl Catalog {
             .collect();
         let ranking = FollowerRanking::new(self, &named_servers);
         let compute_servers = |shard: &ShardSpec| {
-            let (entry, preferred) = (
-                self.followers.get_entry(shard),
-                ranking.find_follower(shard),
-            );
+            let entry = self.followers.get_entry(shard);
+            let successor = entry
+                .successor
+                .filter(|&node| get_state(node) == Some(NodeState::Active));
+            let preferred = ranking.find_follower(shard, entry.follower, successor);
             let follower = entry
                 .follower
                 .filter(|&node| get_state(node) != Some(NodeState::Removed))
                 .or(preferred);
-            let successor = entry
-                .successor
-                .filter(|&node| get_state(node) == Some(NodeState::Active));
             let joining = successor
                 .or(preferred)
                 .filter(|&node| Some(node) != follower);
