@@ -24,23 +24,41 @@ pub fn compute_merge_delay(shard: ShardId, interval: Duration) -> usize {
         * (shard.0 as usize % MAX_RUN_COUNT)
 }
 
-/// While a server is behind its log or its checkpoints, the merges that may wait start one part in this
-/// time, all together.
+/// While a server is behind its log or its checkpoints, the merges that may wait start at most one part
+/// in this time, all together.
 pub const DEFERRED_PART_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A checkpoint that is pending for this long lacks the threads, the buffers or the link that merges use.
 const SLOW_CHECKPOINT_DURATION: Duration = Duration::from_secs(2);
 
-/// Returns whether a server defers its merges. `has_backlog` states that it is behind its input, and
-/// `pending_duration` is the age of its oldest pending checkpoint.
-pub fn must_defer_merges(has_backlog: bool, pending_duration: Duration) -> bool {
-    has_backlog || pending_duration >= SLOW_CHECKPOINT_DURATION
+/// A deferred transfer of one part that takes longer has competed for the link.
+const UNCONTENDED_TRANSFER_DURATION: Duration = Duration::from_secs(1);
+
+/// The longest time between the starts of two deferred transfers, even if the first never ends.
+pub const MAX_DEFERRED_INTERVAL: Duration = Duration::from_secs(20);
+
+/// Returns whether merges and prefetches yield to a checkpoint that is pending for `pending_duration`. Those
+/// of the server's peers yield too, because they may share its link, and need have no checkpoint of their own.
+pub fn is_checkpoint_slow(pending_duration: Duration) -> bool {
+    pending_duration >= SLOW_CHECKPOINT_DURATION
+}
+
+/// Returns the pause after a deferred transfer that took `duration`. A fixed rate would be too high for some
+/// link, while a checkpoint that is slow for another reason must not leave the link unused.
+pub fn compute_deferred_pause(duration: Duration) -> Duration {
+    3 * duration.saturating_sub(UNCONTENDED_TRANSFER_DURATION)
 }
 
 /// Returns whether the merges of a shard may wait, if its last two checkpoints were `interval` apart.
 /// Otherwise its runs would slow uncached reads, or multiply its stored size.
 pub fn may_defer_merge(run_count: usize, interval: Duration) -> bool {
     run_count <= 3 * MAX_RUN_COUNT && interval >= STEADY_CHECKPOINT_INTERVALS.start
+}
+
+/// Returns whether the merges of a shard yield the link to slow checkpoints. Frequent checkpoints are no
+/// exemption, because a full link causes them. Beyond this count, uncached reads cost more than the merge.
+pub fn must_merge_yield(run_count: usize) -> bool {
+    run_count <= 8 * MAX_RUN_COUNT
 }
 
 /// The size of the page deltas in a run.

@@ -16,8 +16,9 @@ pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, App
 pub use changes::{IMAGE_ALLOCATION_SIZES, PageChanges, compute_allocation_bytes};
 pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{
-    DEFERRED_PART_INTERVAL, RunSize, STEADY_CHECKPOINT_INTERVALS, compute_merge_delay,
-    may_defer_merge, must_defer_merges, plan_compaction,
+    DEFERRED_PART_INTERVAL, MAX_DEFERRED_INTERVAL, RunSize, STEADY_CHECKPOINT_INTERVALS,
+    compute_deferred_pause, compute_merge_delay, is_checkpoint_slow, may_defer_merge,
+    must_merge_yield, plan_compaction,
 };
 pub use delta::{
     DeltaMerger, Deltas, PageDelta, apply_delta, find_page_image_mut, has_page_image,
@@ -34,7 +35,7 @@ pub use ownership::{
 pub use replay::{ApplyOutcome, RecentPage, Replay, ReplayJob, ReplaySettings, run_jobs_in_order};
 pub use shards::{
     CheckpointRequest, CheckpointStatus, CheckpointView, PAUSED_LAG, PageLookup, ShardCommand,
-    ShardLags, ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId,
+    ShardLags, ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId, WriteOutcome, WriteStatus,
 };
 pub use walbroker_client_core::pages::{
     MAX_RECORD_BYTES, PAGE_SIZE, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError,

@@ -6,7 +6,6 @@
 mod applied_log;
 mod fetch_queue;
 mod history;
-mod merge_gate;
 mod metrics;
 mod page_cache;
 mod page_loader;
@@ -20,6 +19,7 @@ mod settings;
 mod shard_tasks;
 mod shared;
 mod startup;
+mod transfer_gate;
 
 pub use settings::PageServerSettings;
 pub use startup::run_page_server;

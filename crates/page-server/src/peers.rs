@@ -14,7 +14,9 @@ use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
 use walbroker_catalog::{Catalog, Change, NodeSpec};
 use walbroker_core::{Generation, NodeId, ShardId};
-use walbroker_page_core::{PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe};
+use walbroker_page_core::{
+    PROBE_INTERVAL, PeerMonitor, ProbeReply, ProbeRound, StoreProbe, WriteOutcome,
+};
 use walbroker_proto::Identity;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_proto::v1::{HotPage, ProbeServerRequest};
@@ -164,7 +166,7 @@ impl Prober {
             },
             lacks_sources: shared.lacks_sources.load(Ordering::Relaxed),
             has_store_error: shared.has_store_error.swap(false, Ordering::Relaxed),
-            is_checkpoint_failing: shared.is_checkpoint_failing.load(Ordering::Relaxed),
+            writes: *shared.write_status.lock(),
             store_probe,
         };
         self.monitor.handle_round(&catalog, round);
@@ -174,6 +176,7 @@ impl Prober {
         shared
             .has_store_failure
             .store(self.monitor.has_store_failure(), Ordering::Relaxed);
+        (shared.has_slow_peer).store(self.monitor.has_slow_peer(), Ordering::Relaxed);
         if self.store_probe.is_none()
             && let Some(peers) = self.monitor.plan_store_probe()
         {
@@ -309,6 +312,7 @@ async fn probe_peer(
         lags: lags.map(|(shard, lag)| (ShardId(shard), lag)).collect(),
         accepts_shards: response.accepts_shards,
         has_store_failure: response.has_store_failure,
+        has_slow_checkpoint: response.has_slow_checkpoint,
         exit_timeout: (response.exit_timeout_ms).map(|millis| Duration::from_millis(millis.into())),
         reachable_peers: response.reachable_peers.into_iter().map(NodeId).collect(),
     };
@@ -336,6 +340,9 @@ async fn probe_store(
         Some(shard) if write.is_ok() => store.probe_runs(shard, shared.node).await.is_ok(),
         _ => false,
     };
+    if has_written_run {
+        (shared.write_outcomes.lock()).push(WriteOutcome::RunProbeSuccess);
+    }
     StoreProbe {
         is_writable: write.is_ok(),
         has_written_run,

@@ -15,13 +15,14 @@ use walbroker_core::timeouts::HANDOVER_CHECKPOINT_TIMEOUT;
 use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_page_core::{
     Checkpoint, CheckpointView, STEADY_CHECKPOINT_INTERVALS, StoreTask, TaskEvent, TaskId,
-    compute_merge_delay, may_defer_merge,
+    WriteOutcome, compute_merge_delay, may_defer_merge, must_merge_yield,
 };
 use walbroker_proto::Identity;
 use walbroker_proto::v1::CheckpointShardRequest;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_remote_store::checkpoints::{
-    CheckpointError, Claimant, PageContent, PageKey, ShardView, ShardWriter, WriteContext,
+    CheckpointError, Claimant, MergePermit, PageContent, PageKey, ShardView, ShardWriter,
+    WriteContext,
 };
 use walbroker_remote_store::{ObjectReference, StoreError};
 
@@ -411,15 +412,20 @@ impl WriteContext for Worker {
         tracing::warn!(%shard, %error, "a checkpoint request failed and will be retried");
     }
 
-    fn report_write(&self, is_success: bool) {
-        (self.shared.has_last_write_failed).store(!is_success, Ordering::Relaxed);
+    fn report_write(&self, outcome: WriteOutcome) {
+        self.shared.write_outcomes.lock().push(outcome);
     }
 
-    fn wait_for_merge_turn(&self, run_count: usize) -> BoxFuture<'_, ()> {
+    fn wait_for_merge_turn(&self, run_count: usize) -> BoxFuture<'_, MergePermit> {
         let may_defer = may_defer_merge(run_count, *self.checkpoint_interval.lock());
         Box::pin(async move {
             if may_defer {
-                self.shared.merge_gate.wait_for_turn().await;
+                // This gate limits only the rate of starts.
+                drop(self.shared.merge_gate.wait_for_turn().await);
+            }
+            match must_merge_yield(run_count) {
+                true => Box::new(self.shared.merge_link_gate.wait_for_turn().await) as MergePermit,
+                false => Box::new(()),
             }
         })
     }

@@ -11,16 +11,16 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_core::{Generation, NodeId, ShardId};
-use walbroker_page_core::EXIT_PERMIT_TIMEOUT;
+use walbroker_page_core::{DEFERRED_PART_INTERVAL, EXIT_PERMIT_TIMEOUT, WriteOutcome, WriteStatus};
 use walbroker_remote_store::CatalogClient;
 use walbroker_remote_store::checkpoints::{ShardView, TransferBudget};
 use walbroker_service::{ObjectVerifier, ServiceContext};
 
 use crate::history::LostSnapshots;
-use crate::merge_gate::MergeGate;
 use crate::metrics::Metrics;
 use crate::page_cache::PageCache;
 use crate::settings::MemorySizes;
+use crate::transfer_gate::TransferGate;
 
 /// A peer's exit waits for the prefetch, which one batch at a time limits to the store's tail latency.
 /// This leaves three quarters of the default transfer budget to checkpoints.
@@ -48,17 +48,24 @@ pub(crate) struct Shared {
     pub(crate) has_store_error: AtomicBool,
     /// See [`walbroker_page_core::PeerMonitor::has_store_failure`].
     pub(crate) has_store_failure: AtomicBool,
-    /// Whether the last write of a checkpoint or a merge has failed.
-    pub(crate) has_last_write_failed: AtomicBool,
-    /// See [`walbroker_page_core::ProbeRound::is_checkpoint_failing`].
-    pub(crate) is_checkpoint_failing: AtomicBool,
+    /// See [`walbroker_page_core::ProbeReply::has_slow_checkpoint`].
+    pub(crate) has_slow_checkpoint: AtomicBool,
+    /// See [`walbroker_page_core::PeerMonitor::has_slow_peer`].
+    pub(crate) has_slow_peer: AtomicBool,
+    /// The attempts that have ended since the event loop's last tick.
+    pub(crate) write_outcomes: Mutex<Vec<WriteOutcome>>,
+    /// See [`walbroker_page_core::ProbeRound::writes`].
+    pub(crate) write_status: Mutex<WriteStatus>,
     /// The peers that answered the last probes.
     pub(crate) reachable_peers: watch::Sender<BTreeSet<NodeId>>,
     /// For each shard, the nonce of the last claim that each peer has reported.
     pub(crate) peer_claim_nonces: Mutex<BTreeMap<ShardId, BTreeMap<NodeId, u64>>>,
     pub(crate) prefetch_permits: Semaphore,
     pub(crate) transfer_budget: TransferBudget,
-    pub(crate) merge_gate: MergeGate,
+    pub(crate) merge_gate: TransferGate,
+    /// Merges and prefetches have a gate each for the link, so that neither starves the other.
+    pub(crate) merge_link_gate: TransferGate,
+    pub(crate) prefetch_gate: TransferGate,
     shutdown_time: OnceLock<Instant>,
     background: Handle,
 }
@@ -94,13 +101,17 @@ impl Shared {
             is_isolated: AtomicBool::new(false),
             has_store_error: AtomicBool::new(false),
             has_store_failure: AtomicBool::new(false),
-            has_last_write_failed: AtomicBool::new(false),
-            is_checkpoint_failing: AtomicBool::new(false),
+            has_slow_checkpoint: AtomicBool::new(false),
+            has_slow_peer: AtomicBool::new(false),
+            write_outcomes: Mutex::default(),
+            write_status: Mutex::default(),
             reachable_peers: watch::Sender::default(),
             peer_claim_nonces: Mutex::default(),
             prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
             transfer_budget: TransferBudget::new(memory.transfer_bytes),
-            merge_gate: MergeGate::default(),
+            merge_gate: TransferGate::new(DEFERRED_PART_INTERVAL),
+            merge_link_gate: TransferGate::new(Duration::ZERO),
+            prefetch_gate: TransferGate::new(Duration::ZERO),
             shutdown_time: OnceLock::new(),
             background,
         }

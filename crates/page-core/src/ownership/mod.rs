@@ -27,8 +27,8 @@ use self::neighbours::Neighbours;
 use self::return_backoff::ReturnBackoff;
 pub use self::store_probes::StoreProbe;
 use self::store_probes::StoreProbes;
-use super::ShardLags;
 use super::shards::{MAX_TIMELINE_LAG, PAUSED_LAG};
+use super::{ShardLags, WriteStatus};
 
 /// The interval between probe rounds, and the timeout of a probe.
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -85,6 +85,9 @@ const UNSOURCED_ROUND_COUNT: u32 = 10;
 /// A server takes shards from live peers only after this many connected rounds in a row.
 const STABLE_ROUND_COUNT: u32 = 2;
 
+/// How long a peer's slow checkpoint defers transfers. If they resumed with its end, they would delay its next.
+const SLOW_PEER_DURATION: Duration = Duration::from_secs(10);
+
 /// How a server is judged by the one that probes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ServerState {
@@ -104,6 +107,8 @@ pub struct ProbeReply {
     pub accepts_shards: bool,
     /// See [`PeerMonitor::has_store_failure`].
     pub has_store_failure: bool,
+    /// See [`crate::is_checkpoint_slow`].
+    pub has_slow_checkpoint: bool,
     /// After SIGTERM, what remains of [`EXIT_PERMIT_TIMEOUT`].
     pub exit_timeout: Option<Duration>,
     /// The page servers that answered the peer's last round.
@@ -114,10 +119,13 @@ impl ProbeReply {
     /// Returns whether the server reaches neither a log node nor a peer. It then cannot tell that its peers
     /// work, so it does not give its shards away. One whose checkpoints stall without an error looks the same.
     fn is_fully_isolated(&self) -> bool {
-        !self.accepts_shards
-            && !self.has_store_failure
-            && self.exit_timeout.is_none()
-            && self.reachable_peers.is_empty()
+        self.is_overloaded() && self.reachable_peers.is_empty()
+    }
+
+    /// Returns whether the server accepts no shards, although it neither exits nor fails to write. Its
+    /// checkpoints are stalled, or it reaches no log node.
+    fn is_overloaded(&self) -> bool {
+        !self.accepts_shards && !self.has_store_failure && self.exit_timeout.is_none()
     }
 }
 
@@ -135,9 +143,8 @@ pub struct ProbeRound {
     pub lacks_sources: bool,
     /// Whether a claim, checkpoint or compaction has had a store error since the previous round.
     pub has_store_error: bool,
-    /// Whether a checkpoint is overdue, and the last write for any shard has failed, or all claims keep
-    /// failing. A probe can succeed meanwhile, because it has another key and size.
-    pub is_checkpoint_failing: bool,
+    /// See [`super::ShardTable::get_write_status`].
+    pub writes: WriteStatus,
     /// The store probe that has ended since the previous round.
     pub store_probe: Option<StoreProbe>,
 }
@@ -158,6 +165,7 @@ pub struct PeerMonitor {
     /// The peers that missed the last round.
     silent_peers: BTreeSet<NodeId>,
     contested_peers: BTreeSet<NodeId>,
+    slow_peer_expiry: Instant,
     store_probes: StoreProbes,
     return_backoff: ReturnBackoff,
     load_ages: LoadAges,
@@ -227,19 +235,31 @@ impl PeerMonitor {
         self.store_probes.has_own_failure()
     }
 
+    /// Returns whether a peer has recently had a slow checkpoint.
+    pub fn has_slow_peer(&self) -> bool {
+        self.round_time < self.slow_peer_expiry
+    }
+
     /// If a store probe is due after the last round, returns the peers whose objects it reads.
     pub fn plan_store_probe(&self) -> Option<Vec<NodeId>> {
         let is_periodic_probe_due = !self.silent_peers.is_empty()
             && self.connected_round_count % STORE_PROBE_ROUND_COUNT == STORE_PROBE_ROUND_COUNT - 1;
         (is_periodic_probe_due
             || self.round.has_store_error
+            || self.round.writes.needs_run_probe
             || self.store_probes.is_failure_suspected())
         .then(|| self.contested_peers.iter().copied().collect())
     }
 
     /// Returns the shard in which that probe also writes an object like a run. A server without changes has
-    /// no other evidence that its checkpoints would succeed where those of a peer fail.
+    /// no other evidence that its checkpoints would succeed where those of a peer fail. Nor has one whose
+    /// only runs fail any evidence that others would, so it tries its shards in turn.
     pub fn plan_run_probe(&self) -> Option<ShardId> {
+        if self.round.writes.needs_run_probe {
+            let round_count = (self.round_time - Instant::ZERO).div_duration_f64(PROBE_INTERVAL);
+            let index = (round_count as usize).checked_rem(self.owned_shards.len())?;
+            return self.owned_shards.iter().nth(index).copied();
+        }
         let peer = self.store_probes.find_unprobed_peer()?;
         let shards = self.neighbours.shards.iter();
         let (&shard, _) = shards.min_by_key(|(_, servers)| servers.owner != peer)?;
@@ -264,6 +284,9 @@ impl PeerMonitor {
             false => 0,
         };
         self.record_replies(&peers, &round.replies);
+        if (round.replies.values()).any(|reply| reply.has_slow_checkpoint) {
+            self.slow_peer_expiry = self.round_time + SLOW_PEER_DURATION;
+        }
         for peer in self.store_probes.handle_round(&round) {
             self.peers.record_response(self.round_time, peer);
         }
@@ -293,7 +316,7 @@ impl PeerMonitor {
         self.silent_peers = silent_peers;
         let has_lost_shard = !self.owned_shards.is_subset(&self.neighbours.owned_shards);
         self.return_backoff.handle_round(
-            round.is_checkpoint_failing,
+            round.writes.is_failing,
             self.store_probes.has_probe_failure(),
             has_lost_shard,
         );

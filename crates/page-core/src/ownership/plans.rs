@@ -177,7 +177,8 @@ impl<'a> Planner<'a> {
                     && self.is_available(node)
                     && self.get_lag(shard, node) != UNLOADED
                     && self.get_reply(servers.owner).is_some()
-                    && self.has_caught_up(shard, node, servers.owner);
+                    && (self.has_caught_up(shard, node, servers.owner)
+                        || self.is_blocked_by_owner(shard, node, servers.owner));
                 is_ready.then_some(Change::AssignShard { shard, owner: node })
             }
             None => {
@@ -200,10 +201,13 @@ impl<'a> Planner<'a> {
             return Vec::new();
         }
         let node = self.monitor.node;
-        let shards = self.compute_balance().take_fair_share(node).into_iter();
-        // The move replaces the shard's third server, on which an owner that is not available relies.
-        shards
-            .filter(|shard| self.is_available(self.shards[shard].owner))
+        // An overloaded server receives no shard, but only giving some away can end its overload.
+        let is_balanced =
+            |other| self.is_available(other) || other != node && self.is_overloaded(other);
+        let balance = Balance::new(self.catalog, &self.shards, is_balanced);
+        // The move replaces the shard's third server, on which an owner that exits or fails relies.
+        (balance.take_fair_share(node).into_iter())
+            .filter(|shard| is_balanced(self.shards[shard].owner))
             .map(|shard| Change::ChangeFollowers(FollowerChange::SetSuccessor { shard, node }))
             .collect()
     }
@@ -241,6 +245,15 @@ impl<'a> Planner<'a> {
         self.compute_excess_lag(shard, node, replaced) == 0
     }
 
+    /// Returns whether `node` cannot catch up before a checkpoint that the overloaded `owner` is late with.
+    /// As the owner, it writes one itself, which frees the memory of both.
+    fn is_blocked_by_owner(&self, shard: ShardId, node: NodeId, owner: NodeId) -> bool {
+        self.is_overloaded(owner)
+            && [node, owner]
+                .map(|it| self.get_lag(shard, it))
+                .contains(&PAUSED_LAG)
+    }
+
     fn compute_excess_lag(&self, shard: ShardId, node: NodeId, replaced: NodeId) -> u32 {
         match self.get_lag(shard, replaced) {
             PAUSED_LAG => self.get_lag(shard, node),
@@ -274,6 +287,10 @@ impl<'a> Planner<'a> {
     fn is_available(&self, node: NodeId) -> bool {
         self.get_reply(node)
             .is_some_and(|reply| reply.accepts_shards)
+    }
+
+    fn is_overloaded(&self, node: NodeId) -> bool {
+        self.get_reply(node).is_some_and(ProbeReply::is_overloaded)
     }
 
     fn compute_balance(&self) -> Balance {

@@ -1,11 +1,14 @@
 //! Seeded runs of page servers whose probes, catalogs, commits and loads are all delayed.
 
+mod slow_store;
+
 use std::rc::Rc;
 
 use walbroker_catalog::testing::{PAGE_SERVER, build_catalog};
 use walbroker_catalog::{Change, NodeRegistration, NodeState, ShardServers};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::slow_store::Checkpoints;
 use super::*;
 
 const STEPS_PER_SECOND: u64 = 5;
@@ -27,6 +30,7 @@ struct Process {
     round_step: u64,
     commit_step: u64,
     termination_step: Option<u64>,
+    checkpoints: Checkpoints,
 }
 
 struct Simulation {
@@ -48,6 +52,9 @@ struct Simulation {
 impl Process {
     fn build_reply(&self, step: u64) -> ProbeReply {
         let lags = self.loads.iter().filter_map(|(&shard, &end)| {
+            if self.checkpoints.paused_shards.contains(&shard) {
+                return Some((shard, PAUSED_LAG));
+            }
             let Some(seed) = self.lag_seed else {
                 return Some((shard, end.saturating_sub(step) as u32));
             };
@@ -57,8 +64,11 @@ impl Process {
         ProbeReply {
             generation: self.generation,
             lags: lags.collect(),
-            accepts_shards: !self.is_terminated(step),
-            has_store_failure: false,
+            accepts_shards: !self.is_terminated(step)
+                && !self.checkpoints.is_stalled
+                && !self.monitor.has_store_failure(),
+            has_store_failure: self.monitor.has_store_failure(),
+            has_slow_checkpoint: false,
             exit_timeout: (self.termination_step)
                 .and_then(|start| step.checked_sub(start))
                 .map(|step_count| Duration::from_millis(step_count * 1000 / STEPS_PER_SECOND))
@@ -114,6 +124,16 @@ impl Simulation {
         }
     }
 
+    fn add_server(&mut self, id: NodeId) {
+        self.commit_changes(vec![Change::RegisterNode(NodeRegistration {
+            id,
+            role: NodeRole::PageServer,
+            rack: format!("rack-{}", id.0 % 3),
+            address: format!("node-{id}:1"),
+        })]);
+        self.start_steps.insert(id, self.step);
+    }
+
     /// Sends SIGTERM to every server, all at once or within up to 10 s.
     fn schedule_restarts(&mut self) {
         let step_count = 1 + self.draw_number(3) * 5 * STEPS_PER_SECOND;
@@ -139,6 +159,7 @@ impl Simulation {
                 round_step: step,
                 commit_step: 0,
                 termination_step: None,
+                checkpoints: Checkpoints::default(),
             };
             self.processes.insert(node, process);
         }
@@ -189,6 +210,9 @@ impl Simulation {
                 .collect(),
             own_reply: process.build_reply(self.step),
             reachable_log_node_count: process.monitor.list_log_nodes(catalog).len(),
+            writes: process.checkpoints.writes,
+            has_store_error: std::mem::take(&mut process.checkpoints.has_store_error),
+            store_probe: process.checkpoints.store_probe.take(),
             ..ProbeRound::default()
         };
         process.monitor.handle_round(catalog, round);
@@ -341,13 +365,7 @@ fn every_server_gets_its_exit_permit_although_restarts_are_slow() {
 fn growth_a_drain_and_a_crash_keep_a_current_server() {
     for mut simulation in iter_simulations() {
         for id in [5000, 5001].map(NodeId) {
-            simulation.commit_changes(vec![Change::RegisterNode(NodeRegistration {
-                id,
-                role: NodeRole::PageServer,
-                rack: format!("rack-{}", id.0 % 3),
-                address: format!("node-{id}:1"),
-            })]);
-            simulation.start_steps.insert(id, simulation.step);
+            simulation.add_server(id);
         }
         simulation.schedule_restarts();
         simulation.run_until_quiescent();

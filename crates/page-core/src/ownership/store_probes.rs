@@ -39,14 +39,20 @@ pub(super) struct StoreProbes {
 impl StoreProbes {
     /// Returns the peers whose probe object has changed since the previous read.
     pub(super) fn handle_round(&mut self, round: &ProbeRound) -> Vec<NodeId> {
-        self.is_checkpoint_failing = round.is_checkpoint_failing;
+        let writes = round.writes;
+        self.is_checkpoint_failing = writes.is_failing;
+        let may_share_failure = writes.is_failing || writes.needs_run_probe;
         self.write_counts = (round.replies.iter())
             .filter(|(_, reply)| reply.has_store_failure)
             .map(|(&peer, _)| (peer, self.write_counts.get(&peer).copied().unwrap_or(0)))
             .collect();
-        if round.is_checkpoint_failing {
+        if may_share_failure {
             // The peer may have the same failure, and needs all of these rounds to notice its end.
             self.write_counts.values_mut().for_each(|count| *count = 0);
+        }
+        if writes.has_recent_success {
+            // The probe's own key may be the only slow one.
+            self.failure_count = 0;
         }
         let Some(probe) = &round.store_probe else {
             return Vec::new();
@@ -57,8 +63,7 @@ impl StoreProbes {
         };
         self.failure_count = count_if(!probe.is_writable, self.failure_count);
         for count in self.write_counts.values_mut() {
-            let can_write_runs =
-                (*count > 0 || probe.has_written_run) && !round.is_checkpoint_failing;
+            let can_write_runs = (*count > 0 || probe.has_written_run) && !may_share_failure;
             *count = count_if(probe.is_writable && can_write_runs, *count);
         }
         (probe.peer_nonces.iter())

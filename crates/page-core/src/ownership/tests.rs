@@ -134,8 +134,11 @@ impl Fleet {
                 lacks_sources: !LOG_NODES.into_iter().any(is_reachable)
                     && self.get_shard_counts()[index] > 0,
                 has_store_error: !is_writable && self.get_shard_counts()[index] > 0,
-                is_checkpoint_failing: self.claim_failure_servers.contains(&index)
-                    && self.get_shard_counts()[index] > 0,
+                writes: WriteStatus {
+                    is_failing: self.claim_failure_servers.contains(&index)
+                        && self.get_shard_counts()[index] > 0,
+                    ..WriteStatus::default()
+                },
                 store_probe,
                 urgent_shards: self.urgent_shards.clone(),
             };
@@ -315,6 +318,18 @@ fn server_that_cannot_write_loses_its_shards_until_it_can() {
     fleet.run_rounds(3, |_, _| true);
     assert_eq!(fleet.get_shard_counts(), [16; 3]);
     assert!((fleet.monitors.iter()).all(|monitor| monitor.plan_store_probe().is_none()));
+}
+
+#[test]
+fn failing_probe_key_is_no_store_failure_while_checkpoints_succeed() {
+    for has_recent_success in [false, true] {
+        let mut fleet = Fleet::new(2);
+        let mut round = fleet.monitors[0].round.clone();
+        round.store_probe = Some(StoreProbe::default());
+        round.writes.has_recent_success = has_recent_success;
+        (0..5).for_each(|_| fleet.monitors[0].handle_round(&fleet.catalog, round.clone()));
+        assert_eq!(fleet.monitors[0].has_store_failure(), !has_recent_success);
+    }
 }
 
 #[test]

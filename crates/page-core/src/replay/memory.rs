@@ -91,6 +91,16 @@ impl MemoryUsage {
 }
 
 impl Replay {
+    /// Returns whether the owned shards use 3/5 of the memory that the followed ones leave. Timelines pause soon after.
+    pub(crate) fn is_owned_memory_short(&self) -> bool {
+        let MemoryUsage {
+            limit_bytes,
+            total_bytes,
+            followed_bytes,
+        } = self.memory;
+        total_bytes - followed_bytes > limit_bytes.saturating_sub(followed_bytes) / 5 * 3
+    }
+
     /// Returns the paused timelines for which enough memory is free again, unless their changes were discarded.
     pub fn take_resumable_timelines(&mut self) -> Vec<TimelineId> {
         let (memory, mut timelines, mut deferrals) =

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use walbroker_core::ShardId;
+use walbroker_core::{Instant, ShardId};
 
-use super::{CheckpointView, Role, ShardCommand, ShardTable, Slot};
+use super::{CheckpointView, Role, ShardCommand, ShardTable, Slot, WriteOutcome, WriteStatus};
 use crate::replay::CheckpointTicket;
-use crate::{Checkpoint, PageServerEvent};
+use crate::{Checkpoint, PageServerEvent, is_checkpoint_slow};
 
-/// A checkpoint that is pending for longer may have met an outage, which must slow no writer.
-const MAX_BACKPRESSURE_DURATION: Duration = Duration::from_secs(3);
+/// Claims whose retries succeed sooner say nothing about this server's access to the store.
+const MIN_CLAIM_FAILURE_DURATION: Duration = Duration::from_secs(2);
 
 /// A caller's wait for a checkpoint: the claim under which it was requested, and its ticket.
 #[derive(Clone, Copy, Debug, Default)]
@@ -107,16 +107,32 @@ impl<V: CheckpointView> ShardTable<V> {
         }
     }
 
-    /// Slows the writers while they are faster than working checkpoints, so that an owned timeline is paused.
+    /// Records an attempt to write a part or a manifest of any shard.
+    pub fn handle_write_outcome(&mut self, now: Instant, outcome: WriteOutcome) {
+        self.write_progress.record_outcome(now, outcome);
+    }
+
+    /// Returns what the claims and the recorded writes show about this server's access to the store.
+    pub fn get_write_status(&self, now: Instant) -> WriteStatus {
+        let pending_duration = self.replay.get_pending_duration(now);
+        let mut status = self.write_progress.get_status(now, pending_duration);
+        status.is_failing |= self.get_claim_failure_duration(now) >= MIN_CLAIM_FAILURE_DURATION;
+        status
+    }
+
+    /// Slows the writers while they are faster than the store, if possible before a pause delays their reads.
+    /// Slower writers would not end an outage.
     pub(super) fn apply_backpressure(&mut self) {
-        if self.replay.get_paused_count(false) > 0
-            && self.replay.get_pending_duration(self.now) < MAX_BACKPRESSURE_DURATION
-        {
+        let pending_duration = self.replay.get_pending_duration(self.now);
+        let is_behind = self.replay.get_paused_count(false) > 0
+            || is_checkpoint_slow(pending_duration) && self.replay.is_owned_memory_short();
+        if is_behind && self.write_progress.is_advancing(self.now, pending_duration) {
             self.commands.push(ShardCommand::SignalBacklog);
         }
     }
 
     pub(super) fn handle_commit(&mut self, shard: ShardId, claim: u64, view: V) {
+        self.handle_write_outcome(self.now, WriteOutcome::Success);
         let checkpoint = self.replay.handle_commit(shard);
         let positions: Vec<_> = (checkpoint.timelines.iter())
             .map(|entry| (entry.position.timeline, entry.position.lsn))

@@ -67,7 +67,7 @@ pub(super) struct Server {
 }
 
 pub(super) struct Fleet {
-    now: Instant,
+    pub(super) now: Instant,
     catalog: Arc<Catalog>,
     pub(super) spec: TimelineSpec,
     pub(super) shard: ShardId,

@@ -98,9 +98,12 @@ impl<V: CheckpointView> ShardTable<V> {
             let is_announced =
                 (slot.watch_time).is_none_or(|time| now - time >= ANNOUNCEMENT_DURATION);
             if slot.view.is_some() && slot.suspension.is_none() && is_announced {
+                // Every commit reaches two nodes, so one silent node hides no timeline.
+                let unwatched_count = unwatched_node_count.saturating_sub(1) as u32;
                 // The answers to an overloaded owner's subscriptions are in its own sockets. A higher lag
-                // would move the shard, and with it the overload, as if it had no source.
-                let max_lag = match is_overloaded && slot.get_claim().is_some() {
+                // would move the shard, and with it the overload, as if it had no source. Silent nodes have sent none.
+                let may_have_answers = is_overloaded && unwatched_count == 0;
+                let max_lag = match may_have_answers && slot.get_claim().is_some() {
                     true => MAX_TIMELINE_LAG - 1,
                     false => u32::MAX,
                 };
@@ -112,8 +115,6 @@ impl<V: CheckpointView> ShardTable<V> {
                     .targets
                     .values()
                     .filter(|target| target.deadline <= now);
-                // Every commit reaches two nodes, so one silent node hides no timeline.
-                let unwatched_count = unwatched_node_count.saturating_sub(1) as u32;
                 let backlogs = (overdue.map(|target| target.backlog_mib))
                     .chain([unwatched_count.saturating_mul(MAX_TIMELINE_LAG)]);
                 let lag = match self.replay.has_paused_timeline(shard) {

@@ -19,6 +19,7 @@ mod suspension;
 #[cfg(test)]
 mod tests;
 mod timelines;
+mod write_progress;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,6 +36,8 @@ use self::lifecycle::{Phase, Slot};
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
 use self::pacing::ChangeBudgets;
 use self::streams::find_start_position;
+pub(super) use self::write_progress::WriteProgress;
+pub use self::write_progress::{WriteOutcome, WriteStatus};
 use super::{ApplyOutcome, PROBE_INTERVAL, RecentPage, Replay, ReplayJob, ReplaySettings};
 
 /// How long a standby follows after its owner's last missed probe. It outlasts a takeover, and keeps
@@ -90,6 +93,7 @@ pub struct ShardTable<V> {
     checkpoint_requesters: BTreeSet<NodeId>,
     tick_time: Option<Instant>,
     change_budgets: ChangeBudgets,
+    write_progress: WriteProgress,
     task_count: u64,
     commands: Vec<ShardCommand<V>>,
 }
@@ -109,6 +113,7 @@ impl<V: CheckpointView> ShardTable<V> {
             checkpoint_requesters: BTreeSet::new(),
             tick_time: None,
             change_budgets: ChangeBudgets::default(),
+            write_progress: WriteProgress::default(),
             task_count: 0,
             commands: Vec::new(),
         }

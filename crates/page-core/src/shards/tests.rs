@@ -123,8 +123,52 @@ fn paused_timeline_slows_its_writer_only_on_the_owner_and_not_in_an_outage() {
     };
     assert_eq!(poll_signals(0, 100), [false, false]);
     assert_eq!(poll_signals(PAGE_COUNT, 100), [true, false]);
-    assert_eq!(poll_signals(0, 2900), [true, false]);
+    for millis in [3300; 3] {
+        assert_eq!(poll_signals(0, millis), [true, false]);
+    }
     assert_eq!(poll_signals(0, 100), [false, false]);
+}
+
+#[test]
+fn slow_checkpoint_slows_the_writers_before_a_timeline_pauses() {
+    for (page_count, is_signal_expected) in [(8, false), (20, true)] {
+        let mut fleet = Fleet::new(true);
+        (0..page_count).for_each(|number| fleet.append_update(number, 0, &[1; 8000]));
+        fleet.deliver_bytes(0, usize::MAX);
+        let signals = [(); 3].map(|()| {
+            fleet.advance_time(Duration::from_secs(1));
+            fleet.handle_tick(0);
+            fleet.servers[0].has_signalled_backlog
+        });
+        assert_eq!(signals, [false, false, is_signal_expected]);
+        assert!(!fleet.servers[0].is_paused);
+    }
+}
+
+#[test]
+fn old_checkpoint_slows_the_writers_and_is_no_failure_while_any_write_succeeds() {
+    let mut fleet = Fleet::new(true);
+    (0..PAGE_COUNT).for_each(|number| fleet.append_update(number, 0, &[1; 8000]));
+    fleet.deliver_bytes(0, usize::MAX);
+    let mut run_second = |outcome| {
+        fleet.advance_time(Duration::from_secs(1));
+        let now = fleet.now;
+        fleet.servers[0].table.handle_write_outcome(now, outcome);
+        fleet.handle_tick(0);
+        let server = &mut fleet.servers[0];
+        let has_signalled = std::mem::take(&mut server.has_signalled_backlog);
+        (has_signalled, server.table.get_write_status(now).is_failing)
+    };
+    for _ in 0..5 {
+        assert_eq!(run_second(WriteOutcome::Success), (true, false));
+        for _ in 0..9 {
+            assert_eq!(run_second(WriteOutcome::RunFailure), (true, false));
+        }
+    }
+    assert_eq!(run_second(WriteOutcome::RunFailure), (false, true));
+    assert_eq!(run_second(WriteOutcome::RunProbeSuccess), (false, false));
+    assert_eq!(run_second(WriteOutcome::ManifestFailure), (false, true));
+    assert_eq!(run_second(WriteOutcome::Success), (true, false));
 }
 
 #[test]
@@ -403,6 +447,17 @@ fn overloaded_owner_does_not_report_an_unanswered_subscription_as_a_missing_sour
         let lag = table.measure_lags(table.now, backlog, 0, is_overloaded)[&fleet.shard];
         assert!(lag >= lag::MAX_TIMELINE_LAG - 1);
         assert_eq!(lag >= lag::MAX_TIMELINE_LAG, is_missing, "server {index}");
+    }
+}
+
+#[test]
+fn overloaded_owner_reports_a_missing_source_while_several_log_nodes_are_silent() {
+    for (silent_count, is_missing) in [(1, false), (2, true), (3, true)] {
+        let mut fleet = Fleet::new(true);
+        let table = &mut fleet.servers[0].table;
+        let backlog = std::iter::once((fleet.spec.id, None));
+        let lag = table.measure_lags(table.now, backlog, silent_count, true)[&fleet.shard];
+        assert_eq!(lag >= lag::MAX_TIMELINE_LAG, is_missing, "{silent_count}");
     }
 }
 

@@ -22,7 +22,7 @@ use walbroker_core::progress::NodeLoad;
 use walbroker_core::timeouts::PAGE_SERVER_DRAIN_TIMEOUT;
 use walbroker_core::{Instant, Lsn, NodeId, ShardId, TimelineId};
 use walbroker_page_core::{
-    Checkpoint, ShardLags, ShardSettings, ShardTable, TaskEvent, TaskId, must_defer_merges,
+    Checkpoint, ShardLags, ShardSettings, ShardTable, TaskEvent, TaskId, is_checkpoint_slow,
 };
 use walbroker_proto::v1::HotPage;
 use walbroker_remote_store::checkpoints::ShardView;
@@ -46,9 +46,6 @@ const MAX_LAG_AGE: Duration = Duration::from_millis(400);
 
 /// A command that visits a shard's timelines takes longer. Records are applied between any two of those.
 const SLOW_COMMAND_DURATION: Duration = Duration::from_micros(500);
-
-/// A checkpoint whose retry succeeds sooner says nothing about this server's access to the store.
-const MIN_CHECKPOINT_FAILURE_DURATION: Duration = Duration::from_secs(2);
 
 pub(crate) type Reply<T> = oneshot::Sender<Result<T, Status>>;
 
@@ -329,6 +326,9 @@ impl Server {
         self.shared.context.liveness.record_tick();
         self.applied_log.flush_ranges();
         self.expire_reads();
+        for outcome in self.shared.write_outcomes.lock().drain(..) {
+            self.shards.handle_write_outcome(self.clock.now(), outcome);
+        }
         (self.shards).handle_tick(self.clock.now(), self.consumer.get_checkpoint_requesters());
         self.answer_checkpoint_waiters();
         self.publish_status();
@@ -396,15 +396,7 @@ impl Server {
         self.shared
             .lacks_sources
             .store(self.consumer.is_isolated(), Ordering::Relaxed);
-        let pending_duration = replay.get_pending_duration(now);
-        (self.shared.merge_gate).set_deferring(must_defer_merges(
-            self.consumer.has_backlog(),
-            pending_duration,
-        ));
-        let is_checkpoint_failing = pending_duration >= MIN_CHECKPOINT_FAILURE_DURATION
-            && self.shared.has_last_write_failed.load(Ordering::Relaxed)
-            || self.shards.get_claim_failure_duration(now) >= MIN_CHECKPOINT_FAILURE_DURATION;
-        (self.shared.is_checkpoint_failing).store(is_checkpoint_failing, Ordering::Relaxed);
+        self.publish_store_status(now);
         // Later moves do not make a running server unready.
         let has_started = context.readiness.is_ready()
             || (unclaimed_count == 0 && self.shards.has_loaded_all_shards());
@@ -416,6 +408,17 @@ impl Server {
             stream_count: (awake_count - paused_count) as u32,
             ..NodeLoad::default()
         });
+    }
+
+    fn publish_store_status(&self, now: Instant) {
+        let shared = &self.shared;
+        *shared.write_status.lock() = self.shards.get_write_status(now);
+        let is_slow = is_checkpoint_slow(self.shards.get_replay().get_pending_duration(now));
+        shared.has_slow_checkpoint.store(is_slow, Ordering::Relaxed);
+        let is_link_slow = is_slow || shared.has_slow_peer.load(Ordering::Relaxed);
+        shared.prefetch_gate.set_deferring(is_link_slow);
+        shared.merge_link_gate.set_deferring(is_link_slow);
+        (shared.merge_gate).set_deferring(is_slow || self.consumer.has_backlog());
     }
 
     /// Returns whether the server has received the shutdown signal and may exit. With the permission it owns

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use walbroker_catalog::Catalog;
 use walbroker_core::{Lsn, ShardId, TimelineId};
 use walbroker_page_core::{
-    Checkpoint, Layer, RangeReplay, RecordDecoder, ReplayPosition, TimelineCheckpoint,
+    Checkpoint, Layer, RangeReplay, RecordDecoder, ReplayPosition, TimelineCheckpoint, WriteOutcome,
 };
 
 use super::PageContent;
@@ -307,7 +307,10 @@ impl LayerWriter {
         let commit = async {
             let run = run?;
             let data = LAYER_ENVELOPE.encode_value(&run.reference);
-            self.0.create_with_retries(&key, data).await.map(|()| run)
+            self.0
+                .create_with_retries(&key, data, WriteOutcome::ManifestFailure)
+                .await
+                .map(|()| run)
         };
         match commit.await {
             Ok(run) => Ok(StoredLayer(Arc::new(run))),

@@ -37,7 +37,7 @@ impl RunWriter {
         let mut slice = TimeSlice::default();
         loop {
             let run_count = get_latest().runs.len();
-            self.objects.context.wait_for_merge_turn(run_count).await;
+            let merge_permit = self.objects.context.wait_for_merge_turn(run_count).await;
             let (mut batch, latest) = (PageBatch::new(inputs.clone()), get_latest());
             let is_last_input = |run: &Arc<Run>| {
                 inputs
@@ -75,6 +75,7 @@ impl RunWriter {
                     batch.get_request_bytes(),
                 )
                 .await?;
+            part.merge_permit = Some(merge_permit);
             let objects = self.objects.clone();
             let part = async move {
                 let batch = objects.fetch_with_retries(batch).await?;

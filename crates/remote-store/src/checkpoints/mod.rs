@@ -35,7 +35,7 @@ pub use layers::{LayerWriter, StoredLayer};
 pub use list_budget::PageListBudget;
 pub use manifest::Claimant;
 pub use page_content::PageContent;
-pub use run_writer::{TransferBudget, WriteContext};
+pub use run_writer::{MergePermit, TransferBudget, WriteContext};
 pub use time_slice::TimeSlice;
 pub use view::{PageIterator, ShardView};
 pub use writer::{CheckpointError, Compaction, ShardWriter};

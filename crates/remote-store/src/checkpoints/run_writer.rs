@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
 use walbroker_catalog::Catalog;
 use walbroker_core::{FormatLevel, ShardId, TimelineId};
-use walbroker_page_core::{Checkpoint, CheckpointView, ReplayPosition};
+use walbroker_page_core::{Checkpoint, CheckpointView, ReplayPosition, WriteOutcome};
 
 use super::batch::PageBatch;
 use super::block::PageKey;
@@ -25,7 +25,7 @@ use super::run::{
 };
 use super::time_slice::TimeSlice;
 use super::timeline_table::{TimelineEntry, TimelineTable};
-use super::transfer_window::TransferWindow;
+use super::transfer_window::{Transfer, TransferWindow};
 use super::view::ShardView;
 use super::writer::CheckpointError;
 use crate::{ObjectReference, RemoteStore, StoreError};
@@ -37,6 +37,9 @@ pub(super) const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
     .with_jitter()
     .without_max_times();
 
+/// A merge drops it once its part is stored.
+pub type MergePermit = Box<dyn Send + Sync>;
+
 /// What a [`ShardWriter`](super::ShardWriter) needs of its process.
 pub trait WriteContext: Send + Sync {
     /// Receives the error of each failed write, which is retried.
@@ -44,7 +47,7 @@ pub trait WriteContext: Send + Sync {
 
     /// Receives the outcome of each attempt to write a part or a commit's manifest. A failed read of the
     /// previous manifest counts as a failed attempt.
-    fn report_write(&self, _is_success: bool) {}
+    fn report_write(&self, _outcome: WriteOutcome) {}
 
     /// Returns the latest known catalog. Its format level decides whether runs may be sparse and manifests
     /// deleted, and its expired log whether a lost run can be rebuilt.
@@ -54,8 +57,8 @@ pub trait WriteContext: Send + Sync {
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent>;
 
     /// Precedes each part of a merge, while the shard has `run_count` runs.
-    fn wait_for_merge_turn(&self, _run_count: usize) -> BoxFuture<'_, ()> {
-        Box::pin(std::future::ready(()))
+    fn wait_for_merge_turn(&self, _run_count: usize) -> BoxFuture<'_, MergePermit> {
+        Box::pin(async { Box::new(()) as MergePermit })
     }
 
     /// Succeeds once log nodes have found `object` in their stores.
@@ -102,9 +105,9 @@ impl TransferBudget {
         store: &RemoteStore,
         batch: &mut PageBatch,
     ) -> Result<(), StoreError> {
-        let byte_count = batch.get_request_bytes();
-        let transfer = Box::pin(batch.fetch_blocks(store));
-        self.window.run_transfer(store, byte_count, transfer).await
+        let transfer = Transfer::new(batch.get_request_bytes());
+        let fetch = Box::pin(batch.fetch_blocks(store));
+        self.window.run_transfer(store, &transfer, fetch).await
     }
 
     /// Waits in arrival order for `byte_count`, or for the whole budget if that is less. A task must
@@ -130,17 +133,20 @@ pub(super) struct ShardStore {
 }
 
 impl ShardStore {
-    /// A failed create may still take effect, so only repeating it with the same data settles it.
+    /// A failed create may still take effect, so only repeating it with the same data settles it. Each
+    /// failed attempt is reported as `failure`.
     pub(super) async fn create_with_retries(
         &self,
         key: &str,
         data: Bytes,
+        failure: WriteOutcome,
     ) -> Result<(), CheckpointError> {
+        let transfer = Transfer::new(data.len());
         let create_object = || async {
             let create = Box::pin(self.store.create_object(key, data.clone()));
             let window = &self.budget.window;
-            let result = window.run_transfer(&self.store, data.len(), create).await;
-            self.context.report_write(result.is_ok());
+            let result = window.run_transfer(&self.store, &transfer, create).await;
+            (self.context).report_write(result.as_ref().map_or(failure, |_| WriteOutcome::Success));
             result
         };
         create_object
@@ -157,8 +163,13 @@ impl ShardStore {
         &self,
         batch: PageBatch,
     ) -> Result<PageBatch, StoreError> {
-        let fetch_blocks = |mut batch| async move {
-            let result = self.budget.fetch_blocks(&self.store, &mut batch).await;
+        let transfer = &Transfer::new(batch.get_request_bytes());
+        let fetch_blocks = |mut batch: PageBatch| async move {
+            let (window, fetch) = (
+                &self.budget.window,
+                Box::pin(batch.fetch_blocks(&self.store)),
+            );
+            let result = window.run_transfer(&self.store, transfer, fetch).await;
             (batch, result)
         };
         let (batch, result) = RetryableWithContext::retry(fetch_blocks, BACKOFF)
@@ -174,6 +185,7 @@ impl ShardStore {
 pub(super) struct Part {
     pub(super) builder: PartBuilder,
     reservation: Vec<OwnedSemaphorePermit>,
+    pub(super) merge_permit: Option<MergePermit>,
 }
 
 /// Dropping it cancels the uploads.
@@ -276,6 +288,7 @@ impl RunWriter {
         Ok(Part {
             builder,
             reservation,
+            merge_permit: None,
         })
     }
 
@@ -289,6 +302,7 @@ impl RunWriter {
             let Part {
                 builder,
                 mut reservation,
+                merge_permit: _merge_permit,
             } = part.await?;
             let (index, data) = builder.finish_part();
             // The fetched blocks are freed, so the next part need not wait for this upload.
@@ -299,7 +313,7 @@ impl RunWriter {
             }
             let key = id.format_part_key(objects.shard, index.number);
             objects
-                .create_with_retries(&key, buffers.share_buffer(data))
+                .create_with_retries(&key, buffers.share_buffer(data), WriteOutcome::RunFailure)
                 .await?;
             Ok(index)
         });
@@ -346,7 +360,9 @@ impl RunWriter {
             run.set_page_lists(lists, reservation);
         }
         let data = self.objects.budget.buffers.share_buffer(data);
-        self.objects.create_with_retries(&key, data).await?;
+        self.objects
+            .create_with_retries(&key, data, WriteOutcome::RunFailure)
+            .await?;
         Ok(run)
     }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::{Mutex, MutexGuard, OnceCell, watch};
 use walbroker_core::{CatalogVersion, FormatLevel};
-use walbroker_page_core::{Checkpoint, plan_compaction};
+use walbroker_page_core::{Checkpoint, WriteOutcome, plan_compaction};
 
 use self::verification::VerifiedManifest;
 use super::manifest::{Claimant, MANIFEST_ENVELOPE, Manifest, format_manifest_key};
@@ -348,7 +348,9 @@ impl ShardWriter {
         );
         let object = ObjectReference::from_trailer(key, &data);
         self.objects.wait_for_manifest(&chain_end.view).await?;
-        self.objects.create_with_retries(&object.key, data).await?;
+        self.objects
+            .create_with_retries(&object.key, data, WriteOutcome::ManifestFailure)
+            .await?;
         chain_end.view = ShardView {
             shard: self.objects.shard,
             manifest_number,

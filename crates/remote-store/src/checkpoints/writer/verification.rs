@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use backon::Retryable;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use walbroker_page_core::WriteOutcome;
 
 use super::{CheckpointError, ShardWriter};
 use crate::checkpoints::completeness::MAX_CONCURRENT_CHECKS;
@@ -164,7 +165,8 @@ impl ShardStore {
             let read = || async {
                 let content = self.store.read_object(key).await;
                 // A commit waits for this read.
-                let content = content.inspect_err(|_| self.context.report_write(false))?;
+                let content = content
+                    .inspect_err(|_| self.context.report_write(WriteOutcome::ManifestFailure))?;
                 Ok(content.map(|content| ObjectReference::from_trailer(key.clone(), &content)))
             };
             read.retry(BACKOFF)
