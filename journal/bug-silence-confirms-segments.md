@@ -16,10 +16,13 @@ each object on which they rely. While no node answers, one round starts every 50
 | Raise `uploaded_lsn` at once, and confirm only before the trim | Rejected on paper. `uploaded_lsn` survives a restart, so each comparison would need a round too. Peers without a store would also trim on the lone node's word. |
 | **`uploaded_lsn` implies a match** | Built. No state is new: the uploader already repeats an unanswered verification. |
 
-**Cost.** An upload asks the same peers as before, and commits ask none. It now waits for a slow answer, where it gave up after a second. An offload or a fork adds one or two GETs by peers
-for each object. A node that alone reaches the store still uploads, but frees nothing and serves nothing from the store, so its writers stop at the disk budget or the retention limit.
+I had overlooked two replicas without a link, beside a dead third: both upload, and neither hears an answer. `unequal_replicas_without_a_link_elect_a_writer_and_trim` failed.
+They now answer each other through the store: each overwrites one object with receipts of its waiting uploads, and reads those of the timeline's other members.
 
-**What remains.** Two nodes on one exact copy that reach only each other confirm each other, even in a larger fleet. Their inputs are those of two survivors on the original, which must trim.
+**Cost.** An upload asks the same peers as before, and commits ask none. It now waits for a slow answer, where it gave up after a second. An offload or a fork adds one or two GETs by peers
+for each object. A node that alone reaches the store still uploads, but frees nothing and serves only the objects that it has recently compared, so its writers stop at the disk budget or the retention limit.
+
+**What remains.** Two nodes on one exact copy that reach no other node confirm each other, even in a larger fleet. Their inputs are those of two survivors on the original, which must trim.
 
 **Tests.** `node_without_peers_trims_no_segment_that_only_the_copy_has`, `node_without_peers_serves_no_segment_of_a_diverged_copy`,
-`uploaded_segment_counts_only_if_a_log_node_finds_it`, `only_a_content_that_equals_the_own_bytes_is_read_without_a_confirmation`.
+`uploaded_segment_counts_only_if_a_log_node_finds_it`, `known_issue_node_that_alone_reaches_the_store_frees_nothing`, `known_issue_two_isolated_nodes_on_one_copy_confirm_each_other`, `only_a_content_that_equals_the_own_bytes_is_read_without_a_confirmation`.

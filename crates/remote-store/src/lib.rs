@@ -60,6 +60,7 @@ cfg_if::cfg_if! {
         mod pending_uploads;
         mod permissions;
         mod probes;
+        mod receipts;
         mod replica_summaries;
         mod request_errors;
         mod retry;

@@ -67,6 +67,11 @@ impl SegmentConfirmation {
 }
 
 impl RemoteStore {
+    /// Exempts the reads of the segment `object`, whose digest is that of this process's committed bytes.
+    pub fn record_own_segment(&self, object: ObjectReference) {
+        (self.get_segment_confirmation()).record_known_content(object.key, object.digest.checksum);
+    }
+
     /// Makes [`Self::read_segment_range`] fail unless `confirm_segment` accepts each segment that it
     /// has read. Only the first call has an effect.
     pub fn require_segment_confirmation(&self, confirm_segment: ConfirmSegment) {

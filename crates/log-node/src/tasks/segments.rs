@@ -91,6 +91,7 @@ impl Storage {
         if let Ok(Some(digest)) = stored_digest
             && digests.find_digest(plan.timeline, segment) == Some(digest)
         {
+            (self.remote).record_own_segment(ObjectReference { key, digest });
             return Ok(UploadOutcome::Stored);
         }
         let permits = self.reserve_comparison_bytes(byte_count).await?;
@@ -118,6 +119,7 @@ impl Storage {
             if let Err(error) = stored_digest {
                 (self.verifier.confirm_segment(&object, 0).await).map_err(|_| error)?;
             }
+            self.remote.record_own_segment(object);
             return Ok(UploadOutcome::Stored);
         }
         self.store_segment(written, data).await?;
@@ -214,8 +216,10 @@ impl Storage {
             key: format_segment_key(written.timeline, written.segment),
             digest: written.digest,
         };
-        self.verifier.require_match(&object).await?;
-        Ok(self.verifier.confirm_upload(&object.key).await?)
+        self.verifier.require_upload_match(&object).await?;
+        self.verifier.confirm_upload(&object.key).await?;
+        self.remote.record_own_segment(object);
+        Ok(())
     }
 }
 

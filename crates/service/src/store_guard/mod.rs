@@ -1,5 +1,6 @@
 //! Notices that a node's object store is a copy, or has been restored from a backup.
 
+mod receipts;
 mod recent_segments;
 mod service;
 mod verifier;

@@ -25,6 +25,7 @@ use walbroker_proto::v1::{VerifyObjectRequest, VerifyObjectResponse};
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::{CatalogClient, ObjectReference, StoreError};
 
+use super::receipts::Receipts;
 use super::recent_segments::RecentSegments;
 
 /// Covers a verifier's read at the default `store_timeout`.
@@ -67,6 +68,7 @@ pub struct ObjectVerifier {
     /// Whether this process has found the node's earlier writes in its store.
     pub(super) has_checked_history: AtomicBool,
     pub(super) recent_segments: RecentSegments,
+    pub(super) receipts: Receipts,
     pub(super) verified_counter: Mutex<Option<u64>>,
     /// Orders the verifiers, so that processes spread over them.
     seed: u128,
@@ -104,6 +106,7 @@ impl ObjectVerifier {
             result_lock: Mutex::default(),
             has_checked_history: false.into(),
             recent_segments: RecentSegments::new(),
+            receipts: Receipts::default(),
             verified_counter: Mutex::default(),
             seed: rand::random(),
             clients: Mutex::default(),
@@ -171,19 +174,6 @@ impl ObjectVerifier {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Like [`Self::check_last_counter`], but a failed read fails. It precedes a deletion, which can wait.
-    pub async fn require_last_counter(&self) -> Result<(), StoreError> {
-        let (store, counter) = (self.catalog.get_store(), *self.verified_counter.lock());
-        let Some(counter) = counter else {
-            return Ok(());
-        };
-        let result = store.check_counter(self.node, counter).await;
-        if let Err(StoreError::LostWrites { .. }) = result {
-            store.get_suspension().request_check();
-        }
-        result
     }
 
     /// Fails if log nodes deny `object`, which this process has read, or have denied an earlier one and
@@ -290,6 +280,11 @@ impl ObjectVerifier {
     /// Returns whether [`Self::confirm_segment`] fails at once, because no log node has just answered.
     pub fn is_backing_off(&self) -> bool {
         (self.silence_time.lock()).is_some_and(|time| time.elapsed() < SILENCE_RETRY_DELAY)
+    }
+
+    /// Returns whether no log node has answered the last round for a segment.
+    pub(super) fn is_silent(&self) -> bool {
+        self.silence_time.lock().is_some()
     }
 
     pub(super) fn is_trusted(&self) -> bool {
