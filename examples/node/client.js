@@ -14,6 +14,8 @@ const METHODS = /** @type {grpc.ServiceDefinition} */ (DEFINITIONS["walbroker.v1
 const CHANNEL_OPTIONS = {
   "grpc.ssl_target_name_override": "gateway.walbroker.internal",
   "grpc.enable_http_proxy": 0,
+  // Otherwise a new channel would share the connection of the one that it replaces.
+  "grpc.use_local_subchannel_pool": 1,
   // Pings end the calls of a frozen gateway.
   "grpc.keepalive_time_ms": 1000,
   "grpc.keepalive_timeout_ms": 2000,
@@ -23,6 +25,8 @@ const CHANNEL_OPTIONS = {
 const CONNECT_TIMEOUT_MS = 2000;
 const MIN_RETRY_DELAY_MS = 10;
 const MAX_RETRY_DELAY_MS = 500;
+/** gRPC throws for a very distant deadline. */
+const MAX_ATTEMPT_TIMEOUT_MS = 86_400_000;
 const MAX_REQUEST_BYTES = 1 << 20;
 
 /** The codes that gRPC itself reports for a failed connection. */
@@ -34,27 +38,30 @@ const CONNECTION_CODES = [
   grpc.status.UNKNOWN,
 ];
 
-/** @typedef {{ failureCount: number, deadline: number }} Attempts */
+/** @typedef {{ failureCount: number, deadline: number, lastAnswer?: unknown }} Attempts */
 
 export class Client {
-  #channels;
+  #gateways;
+  #tlsDirectory;
   #timeoutMs;
   #index = 0;
+  #channel;
+  #isClosed = false;
 
   /**
    * @param {string[]} gateways Addresses such as "host:7500". The first one that works gets every call.
    * @param {{ tlsDirectory?: string, timeoutMs?: number }} options A call is repeated for `timeoutMs`.
    */
   constructor(gateways, { tlsDirectory, timeoutMs = 30_000 } = {}) {
-    const credentials = tlsDirectory ? readCredentials(tlsDirectory) : grpc.credentials.createInsecure();
-    this.#channels = gateways.map((address) => new grpc.Client(address, credentials, CHANNEL_OPTIONS));
+    this.#gateways = gateways;
+    this.#tlsDirectory = tlsDirectory;
     this.#timeoutMs = timeoutMs;
+    this.#channel = this.#openChannel();
   }
 
   close() {
-    for (const channel of this.#channels) {
-      channel.close();
-    }
+    this.#isClosed = true;
+    this.#channel.close();
   }
 
   /**
@@ -89,11 +96,11 @@ export class Client {
     const attempts = { failureCount: 0, deadline: 0 };
     let lsn = startLsn;
     for (;;) {
-      const index = this.#index;
+      const channel = this.#channel;
       /** @type {grpc.ClientReadableStream<{ data: Buffer, isSealed: boolean }> | undefined} */
       let call;
       try {
-        const channel = await this.#connectChannel(index);
+        await connectChannel(channel);
         const request = { timeline, startLsn: `${lsn}` };
         call = channel.makeServerStreamRequest(path, requestSerialize, responseDeserialize, request);
         for await (const { data } of call) {
@@ -106,8 +113,10 @@ export class Client {
         }
         return;
       } catch (error) {
-        attempts.deadline ||= Date.now() + this.#timeoutMs;
-        await this.#prepareRetry(error, index, attempts);
+        if (attempts.deadline === 0 || isAnswer(error)) {
+          attempts.deadline = Date.now() + this.#timeoutMs;
+        }
+        await this.#prepareRetry(error, channel, attempts);
       } finally {
         call?.on("error", () => {}).cancel();
       }
@@ -124,60 +133,53 @@ export class Client {
     const { path, requestSerialize, responseDeserialize } = METHODS[method];
     const attempts = { failureCount: 0, deadline: Date.now() + this.#timeoutMs };
     for (;;) {
-      const index = this.#index;
+      const channel = this.#channel;
       try {
-        const channel = await this.#connectChannel(index);
+        await connectChannel(channel);
         return await new Promise((resolve, reject) => {
-          const options = { deadline: attempts.deadline };
+          const options = { deadline: Math.min(attempts.deadline, Date.now() + MAX_ATTEMPT_TIMEOUT_MS) };
           channel.makeUnaryRequest(path, requestSerialize, responseDeserialize, request, options, (error, response) =>
             error ? reject(error) : resolve(response),
           );
         });
       } catch (error) {
-        await this.#prepareRetry(error, index, attempts);
+        await this.#prepareRetry(error, channel, attempts);
       }
     }
   }
 
-  /**
-   * A frozen gateway accepts connections and completes no handshake, for which gRPC has no timeout.
-   * @param {number} index
-   * @returns {Promise<grpc.Client>}
-   */
-  #connectChannel(index) {
-    const client = this.#channels[index];
-    const channel = client.getChannel();
-    const deadline = Date.now() + CONNECT_TIMEOUT_MS;
-    return new Promise((resolve, reject) => {
-      const checkState = (/** @type {Error | undefined} */ error) => {
-        const state = channel.getConnectivityState(true);
-        if (error) {
-          reject(Object.assign(error, { code: grpc.status.UNAVAILABLE }));
-        } else if (state === grpc.connectivityState.IDLE || state === grpc.connectivityState.CONNECTING) {
-          channel.watchConnectivityState(state, deadline, checkState);
-        } else {
-          resolve(client);
-        }
-      };
-      checkState(undefined);
-    });
+  /** A new channel resolves the name, reads the certificate and asks a load balancer again. */
+  #openChannel() {
+    const credentials = this.#tlsDirectory ? readCredentials(this.#tlsDirectory) : grpc.credentials.createInsecure();
+    return new grpc.Client(this.#gateways[this.#index], credentials, CHANNEL_OPTIONS);
   }
 
   /**
-   * Throws `error` unless another attempt can succeed before the deadline.
-   * @param {unknown} error
-   * @param {number} index The gateway that has failed.
+   * Throws the error unless another attempt can succeed before the deadline.
+   * @param {unknown} cause
+   * @param {grpc.Client} channel The one that has failed.
    * @param {Attempts} attempts
    */
-  async #prepareRetry(error, index, attempts) {
-    const { code } = /** @type {grpc.ServiceError} */ (error);
-    const isUnavailable = CONNECTION_CODES.includes(code);
+  async #prepareRetry(cause, channel, attempts) {
+    if (isAnswer(cause)) {
+      attempts.lastAnswer = cause;
+    }
+    // The deadline has cut the last attempt short, so an earlier one names the cause.
+    const error = getCode(cause) === grpc.status.DEADLINE_EXCEEDED ? (attempts.lastAnswer ?? cause) : cause;
+    if (this.#isClosed) {
+      throw error;
+    }
+    // Another call has replaced the channel, which then refuses to connect.
+    const isReplaced = this.#channel !== channel && getCode(error) === undefined;
     // Calls that fail together move together, because each move costs a writer an election.
-    if (isUnavailable && this.#index === index) {
-      this.#index = (index + 1) % this.#channels.length;
+    if (CONNECTION_CODES.includes(getCode(error)) && this.#channel === channel) {
+      this.#index = (this.#index + 1) % this.#gateways.length;
+      this.#channel = this.#openChannel();
+      // Its calls in progress continue.
+      channel.close();
     }
     const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** attempts.failureCount++, MAX_RETRY_DELAY_MS);
-    if (!isTransient(error) || Date.now() + delayMs >= attempts.deadline) {
+    if (!(isTransient(error) || isReplaced) || Date.now() + delayMs >= attempts.deadline) {
       throw error;
     }
     await setTimeout(delayMs * (0.5 + Math.random() / 2));
@@ -246,10 +248,45 @@ class Writer {
   }
 }
 
+/**
+ * A frozen gateway accepts connections and completes no handshake, for which gRPC has no timeout.
+ * @param {grpc.Client} client
+ * @returns {Promise<void>}
+ */
+function connectChannel(client) {
+  const channel = client.getChannel();
+  const deadline = Date.now() + CONNECT_TIMEOUT_MS;
+  return new Promise((resolve, reject) => {
+    const checkState = (/** @type {Error | undefined} */ error) => {
+      const state = channel.getConnectivityState(true);
+      if (error) {
+        reject(Object.assign(error, { code: grpc.status.UNAVAILABLE }));
+      } else if (state === grpc.connectivityState.IDLE || state === grpc.connectivityState.CONNECTING) {
+        channel.watchConnectivityState(state, deadline, checkState);
+      } else {
+        resolve();
+      }
+    };
+    checkState(undefined);
+  });
+}
+
+/** @param {unknown} error */
+function getCode(error) {
+  return /** @type {grpc.ServiceError} */ (error).code;
+}
+
 /** @param {unknown} error */
 function isTransient(error) {
-  const { code } = /** @type {grpc.ServiceError} */ (error);
-  return CONNECTION_CODES.includes(code) || code === grpc.status.RESOURCE_EXHAUSTED;
+  return CONNECTION_CODES.includes(getCode(error)) || getCode(error) === grpc.status.RESOURCE_EXHAUSTED;
+}
+
+/**
+ * Returns whether a gateway has sent the failure, so that the connection works.
+ * @param {unknown} error
+ */
+function isAnswer(error) {
+  return /** @type {grpc.ServiceError} */ (error).metadata?.get("walbroker-reason").length > 0;
 }
 
 /** @param {string} directory */

@@ -21,10 +21,15 @@ class GatewayError(Exception):
     def __init__(
         self, reason: str, message: str, term: int | None = None, lsn: int | None = None
     ) -> None:
-        super().__init__(f"{reason}: {message}")
+        # `pickle` passes these to the constructor.
+        super().__init__(reason, message)
         self.reason = reason
         self.term = term
         self.lsn = lsn
+        self._message = message
+
+    def __str__(self) -> str:
+        return f"{self.reason}: {self._message}"
 
     @property
     def is_transient(self) -> bool:
@@ -41,7 +46,13 @@ class ConflictError(GatewayError):
 
     def __init__(self, message: str, version: int) -> None:
         super().__init__("conflict", message)
+        self.args = (message, version)
         self.version = version
+
+
+def is_answer(error: grpc.RpcError) -> bool:
+    """Whether a gateway has sent the failure, so that the connection works."""
+    return any(entry.key == "walbroker-reason" for entry in error.trailing_metadata() or ())
 
 
 def convert_error(error: grpc.RpcError, address: str) -> GatewayError:
