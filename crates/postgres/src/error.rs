@@ -177,6 +177,10 @@ pub enum PostgresError {
     )]
     FalseDenial(TimelineId),
     #[error(
+        "--store has no timeline {0}, but no node confirms that, so this recovery could miss a promotion: start a node, or add --offline to restore_command if the store is current"
+    )]
+    UnconfirmedDenial(TimelineId),
+    #[error(
         "the standby has replayed WAL that timeline {0} abandons: start it again, which discards that WAL unless its pages are on disk; if PostgreSQL then refuses to start, use pg_rewind or a new base backup"
     )]
     RejectedTimeline(TimelineId),
@@ -332,7 +336,7 @@ impl PostgresError {
             }
             // The timeline may have been created between the two lookups.
             Self::OutdatedStore(_) => true,
-            Self::SealUnknown(_) => true,
+            Self::SealUnknown(_) | Self::UnconfirmedDenial(_) => true,
             // The operator may be editing a configuration file.
             Self::UnreadableSetting(_) => true,
             // Connection exception, insufficient resources, operator intervention, stopping WAL

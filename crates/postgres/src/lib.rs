@@ -61,3 +61,4 @@ pub use server_settings::require_no_streaming;
 pub use setup::{TimelineSettings, create_timeline};
 pub use socket::{APPLICATION_NAME, PrimarySettings};
 pub use standby::report_restart_point;
+pub use unconfirmed_denial::require_confirmed_denial;

@@ -9,7 +9,7 @@ use walbroker_client::Client;
 use walbroker_core::TimelineId;
 
 use crate::PostgresError;
-use crate::lineage::{Entry, look_up_timeline};
+use crate::lineage::{Entry, find_confirmed_entry, look_up_timeline};
 use crate::restore::{read_optional_file, write_temporary_file};
 
 /// Holds the id of the denied timeline. A restart removes this file, and repeats the search.
@@ -35,11 +35,29 @@ pub(crate) async fn check_unconfirmed_denial(
     client: &Client,
     data_directory: &Path,
 ) -> Result<(), PostgresError> {
-    if let Some(content) = read_optional_file(&data_directory.join(DENIAL_PATH))?
-        && let Ok(timeline) = String::from_utf8_lossy(&content).parse()
+    if let Some(timeline) = read_denied_timeline(data_directory)?
         && !matches!(look_up_timeline(client, timeline).await?, Entry::Unknown)
     {
         return Err(PostgresError::FalseDenial(timeline));
     }
     Ok(())
+}
+
+/// Fails while no node confirms that the store shows the recovery in `data_directory` its latest
+/// timeline. A recovery with a target may end before any later check.
+pub async fn require_confirmed_denial(
+    client: &Client,
+    data_directory: &Path,
+) -> Result<(), PostgresError> {
+    if let Some(timeline) = read_denied_timeline(data_directory)?
+        && find_confirmed_entry(client, timeline).await?.is_none()
+    {
+        return Err(PostgresError::UnconfirmedDenial(timeline));
+    }
+    check_unconfirmed_denial(client, data_directory).await
+}
+
+fn read_denied_timeline(data_directory: &Path) -> Result<Option<TimelineId>, PostgresError> {
+    let content = read_optional_file(&data_directory.join(DENIAL_PATH))?;
+    Ok(content.and_then(|content| String::from_utf8_lossy(&content).parse().ok()))
 }

@@ -13,7 +13,7 @@ use walbroker_client::{Client, ClientSettings};
 use walbroker_core::TimelineId;
 use walbroker_postgres::{
     DatabaseReference, PostgresError, PrefetchDirectory, PrimarySettings, TimelineSettings,
-    WalFile, format_lsn, read_wal_file, require_no_streaming,
+    WalFile, format_lsn, read_wal_file, require_confirmed_denial, require_no_streaming,
 };
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
@@ -279,6 +279,7 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
         prefetch,
         client: settings,
     } = arguments;
+    let trusts_store = settings.offline;
     // A recovery must work from the bucket alone.
     let settings = settings.to_store_reader();
     // An unwinding panic would exit with 101, which PostgreSQL takes for a missing file.
@@ -317,6 +318,9 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
     let content = retry_operation(timeout, || async {
         let client = Client::connect_to_timeline(&settings, timeline).await?;
         let file = read_wal_file(&client, timeline, &file_name, data_directory, timeout).await?;
+        if !trusts_store && file_name.ends_with(".history") {
+            require_confirmed_denial(&client, data_directory).await?;
+        }
         // Checked last, because the setting can change while the read waits.
         if !allow_streaming && !file_name.ends_with(".history") {
             let is_at_end = !matches!(file, Some(WalFile::Complete(..)));

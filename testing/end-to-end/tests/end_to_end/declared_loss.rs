@@ -157,7 +157,8 @@ async fn warm_restart_of_a_removed_node_reports_the_commits_that_only_it_holds()
 }
 
 #[tokio::test]
-async fn removed_node_reports_the_commits_that_a_recent_block_snapshot_lacks() {
+async fn known_issue_declared_loss_beside_a_block_snapshot_is_silent_until_the_removed_node_starts()
+{
     lose_commit_and_start_removed_node(false).await;
 }
 

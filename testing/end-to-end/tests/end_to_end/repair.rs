@@ -304,7 +304,7 @@ async fn dead_node_is_replaced_once_a_node_can_take_its_replicas() {
 
 /// To the survivor, this is a real loss of two disks that held a commit which it had only heard of.
 #[tokio::test]
-async fn loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
+async fn known_issue_loss_of_an_announced_commit_stops_the_timeline_until_it_is_repaired() {
     let (mut cluster, client) = start_with_content(b"record").await;
     let reader = client.get_reader();
     let state = reader.get_replica_state(NODE, TIMELINE).await.unwrap();

@@ -49,6 +49,17 @@ async fn store_client_denies_no_timeline_while_no_node_answers() {
 }
 
 #[tokio::test]
+async fn known_issue_offline_listing_omits_a_timeline_that_the_store_hides() {
+    let (mut cluster, copy, timeline) = create_timeline_after_copy().await;
+    cluster.stop_nodes().await.unwrap();
+    let store = copy.to_str().unwrap();
+    let arguments = ["timeline", "list", "--offline", "--store", store];
+    let command = build_command(cluster.get_directory(), &arguments);
+    let listing = expect_warning(command, "no node answers").await;
+    assert!(!listing.contains(&timeline.to_string()), "{listing}");
+}
+
+#[tokio::test]
 async fn store_client_neither_denies_nor_omits_a_timeline_that_only_the_nodes_show() {
     let (cluster, copy, timeline) = create_timeline_after_copy().await;
     // The client asks any one node.

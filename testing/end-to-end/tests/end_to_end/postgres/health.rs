@@ -207,7 +207,7 @@ async fn absence_of_a_hibernating_database_outlasts_a_restart_of_its_log_nodes()
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn primary_that_starts_at_another_address_refuses_commits_until_it_is_added() {
+async fn known_issue_primary_that_starts_at_another_address_refuses_commits_until_it_is_added() {
     let mut host = Host::start().await;
     let mut primary = host.create_database("shop").await;
     primary.stop_server(Signal::INT).await.unwrap();

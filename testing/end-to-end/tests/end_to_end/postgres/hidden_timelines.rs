@@ -53,7 +53,10 @@ async fn start_recovery_without_nodes(
     backup: &mut LocalPostgres,
     copy_path: &Path,
 ) {
-    let arguments = format!("%f %p --timeout 90s --store {}", copy_path.display());
+    let arguments = format!(
+        "%f %p --timeout 90s --offline --store {}",
+        copy_path.display()
+    );
     let command = fixture.format_shell_command("restore-wal", &arguments);
     let setting = format!("restore_command = {command}");
     backup.append_settings(&setting).unwrap();
@@ -112,7 +115,7 @@ async fn recovery_that_starts_without_nodes_ends_once_they_return() {
 #[ignore = "needs PostgreSQL"]
 async fn recovery_to_a_point_in_the_store_needs_no_node() {
     let mut fixture = Fixture::start().await;
-    let backup = fixture.create_backup("recovery.signal").await;
+    let mut backup = fixture.create_backup("recovery.signal").await;
     fixture.insert_rows(1).await;
     let sql = "SELECT pg_create_restore_point('early')";
     fixture.primary.run_query(sql).await.unwrap();
@@ -121,5 +124,14 @@ async fn recovery_to_a_point_in_the_store_needs_no_node() {
     upload_current_segment(&fixture).await;
     fixture.cluster.stop_nodes().await.unwrap();
     let settings = "recovery_target_name = 'early'\nrecovery_target_action = promote";
-    assert_eq!(recover_rows(backup, settings).await, "1");
+    let format_settings = |flags| {
+        let command = fixture.format_shell_command("restore-wal", &format!("%f %p {flags}"));
+        format!("{settings}\nrestore_command = {command}")
+    };
+    // The store could hide a promotion that has abandoned the target.
+    (backup.append_settings(&format_settings("--timeout 5s"))).unwrap();
+    expect_exit(backup.spawn_server().unwrap(), "exit code 200").await;
+    assert!(read_server_log(&backup).contains("add --offline"));
+    let settings = format_settings("--timeout 90s --offline");
+    assert_eq!(recover_rows(backup, &settings).await, "1");
 }

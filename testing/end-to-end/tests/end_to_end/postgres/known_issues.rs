@@ -5,6 +5,9 @@ use walbroker_core::Lsn;
 use super::fixture::*;
 use super::histories::rewind_first_primary;
 use super::ingestion::hide_segment;
+use super::operations::{list_slots, wait_for_rows};
+use super::promotions::recover_rows;
+use super::slots::demote_primary;
 use crate::support::wait_until;
 
 #[tokio::test]
@@ -49,4 +52,34 @@ async fn known_issue_rewind_fails_after_a_backup_without_the_history_file() {
         shows,
         "known issue no longer shows: pg_rewind returns {result:?}; remove it from docs/known-issues.md and invert this test"
     );
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_cancelled_commit_succeeds_and_is_lost_without_the_module() {
+    let mut fixture = Fixture::start_without_module().await;
+    let backup = fixture.create_backup("recovery.signal").await;
+    fixture.insert_rows(1).await;
+    fixture.ingest.kill_process().unwrap();
+    let primary = &fixture.primary;
+    let (result, ()) = tokio::join!(
+        primary.run_query("INSERT INTO transfers VALUES (1, 1, 0)"),
+        wait_until("the waiting commit is cancelled", async || {
+            let sql =
+                "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+            primary.run_query(sql).await.unwrap() == "t"
+        })
+    );
+    result.unwrap();
+    assert_eq!(recover_rows(backup, "").await, "1");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_former_primary_keeps_its_slot_without_the_module() {
+    let mut fixture = Fixture::start_without_module().await;
+    let slot = format!("walbroker_{}", fixture.spec.id);
+    let mut standby = demote_primary(&mut fixture).await;
+    wait_for_rows(&mut standby, 1).await;
+    assert_eq!(list_slots(&standby).await, slot);
 }

@@ -179,7 +179,7 @@ async fn failover_retains_wal_despite_the_idle_slot_of_an_earlier_attempt() {
 }
 
 /// Replaces the stopped primary, and returns it as a standby of its successor.
-async fn demote_primary(fixture: &mut Fixture) -> LocalPostgres {
+pub(super) async fn demote_primary(fixture: &mut Fixture) -> LocalPostgres {
     let mut server = fixture.start_standby("standby", "").await;
     let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
     fixture.primary.stop_server(Signal::INT).await.unwrap();

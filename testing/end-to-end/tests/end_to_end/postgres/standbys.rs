@@ -292,7 +292,7 @@ pub(super) async fn fail_over_behind_standby(
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn standby_ahead_of_the_promoted_one_stops_and_follows_after_a_restart() {
+async fn known_issue_standby_ahead_of_the_promoted_one_stops_and_follows_after_a_restart() {
     let mut fixture = Fixture::start_without_module().await;
     let mut standby = fail_over_behind_standby(&mut fixture, false).await;
     standby.start_server().await.unwrap();

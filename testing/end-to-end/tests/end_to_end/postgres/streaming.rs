@@ -9,7 +9,7 @@ use super::standbys::fail_over_behind_standby;
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn standby_with_abandoned_pages_does_not_start() {
+async fn known_issue_standby_with_abandoned_pages_does_not_start() {
     let mut fixture = Fixture::start_without_module().await;
     let mut standby = fail_over_behind_standby(&mut fixture, true).await;
     assert!(standby.start_server().await.is_err());
@@ -18,7 +18,7 @@ async fn standby_with_abandoned_pages_does_not_start() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn failover_refuses_a_standby_whose_restart_point_is_beyond_the_timeline() {
+async fn known_issue_failover_refuses_a_standby_whose_restart_point_is_beyond_the_timeline() {
     let mut fixture = Fixture::start_without_module().await;
     let mut standby = fixture.start_streaming_standby("standby").await;
     fixture.insert_rows(1).await;
@@ -33,7 +33,7 @@ async fn failover_refuses_a_standby_whose_restart_point_is_beyond_the_timeline()
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn failover_refuses_a_standby_that_has_removed_the_segment_of_a_prepare() {
+async fn known_issue_failover_refuses_a_standby_that_has_removed_the_segment_of_a_prepare() {
     let mut fixture = Fixture::start_without_module().await;
     let settings = "max_prepared_transactions = 1\nautovacuum = off";
     fixture.primary.append_settings(settings).unwrap();
@@ -50,7 +50,7 @@ async fn failover_refuses_a_standby_that_has_removed_the_segment_of_a_prepare() 
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn failover_from_an_empty_timeline_waits_for_the_end_of_a_cascading_stream() {
+async fn known_issue_failover_from_an_empty_timeline_waits_for_the_end_of_a_cascading_stream() {
     let mut fixture = Fixture::start_without_module().await;
     let first = fixture.start_standby("first", "").await;
     let mut upstream = fixture.start_standby("upstream", "").await;

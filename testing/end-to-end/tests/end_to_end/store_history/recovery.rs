@@ -303,7 +303,7 @@ async fn gap_that_a_recovery_finds_is_a_finding_until_its_timeline_is_deleted() 
 
 /// The store then equals one that was rolled back to just before the upload.
 #[tokio::test]
-async fn loss_of_the_newest_segment_counts_as_a_restore() {
+async fn known_issue_loss_of_the_newest_segment_counts_as_a_restore() {
     let (mut cluster, client, store) = start_log_nodes(&[]).await;
     let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     // A periodic check can clear a node's expected segment just before the node is killed.

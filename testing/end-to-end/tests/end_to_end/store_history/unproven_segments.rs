@@ -123,7 +123,7 @@ async fn recovery_uploads_segments_that_a_peer_proves_committed() {
 
 /// A term between the pruned one and the peers' could have replaced those bytes.
 #[tokio::test]
-async fn segments_of_a_pruned_term_are_listed_as_unproven_until_they_are_accepted() {
+async fn known_issue_segments_of_a_pruned_term_are_listed_as_unproven_until_they_are_accepted() {
     let fixture = Fixture::create(KEPT_TERM_COUNT + 1).await;
     let report = fixture.expect_listed_segments().await;
     assert!(
