@@ -142,6 +142,15 @@ async fn replica_on_the_original_trims_no_segment_that_only_the_copy_has() {
 }
 
 #[tokio::test]
+async fn known_issue_all_replicas_on_an_exact_copy_trim_segments_that_the_original_lacks() {
+    let mut fixture = Fixture::start().await;
+    fixture.redirect_segments(3);
+    fixture.log.extend_to(&fixture.client, 2).await;
+    fixture.log.wait_for_segments(&fixture.client, true).await;
+    assert!(!fixture.has_original_segment(1));
+}
+
+#[tokio::test]
 async fn all_nodes_on_a_fresh_copy_trim_nothing_and_change_no_catalog() {
     let mut fixture = Fixture::start_with_copy(false).await;
     let links = (fixture.nodes).map(|node| get_links_path(&fixture.cluster, node));
