@@ -52,6 +52,8 @@ pub struct StoreRecovery {
     pub unproven_ranges: Vec<(TimelineId, Range<Lsn>)>,
     /// The segments that the store has without their checksums, and that this disk cannot supply.
     pub unprotected_ranges: Vec<(TimelineId, Range<Lsn>)>,
+    /// The retained LSNs whose past pages rested on log that expired before the backup had copied it.
+    pub lost_page_ranges: Vec<(TimelineId, Range<Lsn>)>,
 }
 
 enum SegmentOutcome {
@@ -135,11 +137,17 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
     let mut recovery = uploader
         .recover_detached_segments(&detached, &detached_summaries)
         .await;
-    let results: Vec<_> = stream::iter(&replicas)
-        .map(|replica| uploader.recover_replica(&catalog, replica))
-        .buffered(MAX_PARALLEL_TIMELINES)
-        .try_collect()
-        .await?;
+    let mut results = uploader.recover_replicas(&catalog, &replicas).await?;
+    // After the uploads, which may complete the log from which a snapshot is built.
+    let snapshots = (uploader.store).recover_snapshots(catalog.clone(), &known, node);
+    let (version, (catalog, lost_page_ranges)) = (catalog.get_version(), snapshots.await?);
+    if catalog.get_version() > version {
+        // Other segments may be needed now.
+        let counts = results.iter().map(|result| result.uploaded_segment_count);
+        recovery.uploaded_segment_count += counts.sum::<usize>();
+        results = uploader.recover_replicas(&catalog, &replicas).await?;
+    }
+    recovery.lost_page_ranges = lost_page_ranges;
     recovery.catalog_version = catalog.get_version();
     for result in results {
         recovery.uploaded_segment_count += result.uploaded_segment_count;
@@ -358,6 +366,18 @@ impl Uploader {
             CreateOutcome::Created => SegmentOutcome::Uploaded,
             CreateOutcome::AlreadyStored => SegmentOutcome::Skipped(Vec::new()),
         })
+    }
+
+    async fn recover_replicas(
+        &self,
+        catalog: &Catalog,
+        replicas: &[StoredReplica],
+    ) -> anyhow::Result<Vec<StoreRecovery>> {
+        stream::iter(replicas)
+            .map(|replica| self.recover_replica(catalog, replica))
+            .buffered(MAX_PARALLEL_TIMELINES)
+            .try_collect()
+            .await
     }
 
     async fn recover_replica(

@@ -6,6 +6,7 @@
 //! [`pins`] keeps the objects. See `journal/branches.md`.
 
 mod pins;
+mod start_recovery;
 #[cfg(test)]
 mod tests;
 
@@ -54,6 +55,11 @@ define_message!(Branch {
 });
 
 impl Branch {
+    /// Returns the first readable LSN at the creation.
+    pub fn get_first_lsn(&self) -> Lsn {
+        self.first_lsn
+    }
+
     /// Returns the inherited bytes that this timeline must store as its own before it is branched in
     /// its first segment. That bounds the objects of a read at any depth. It is usually empty.
     pub fn get_merge_range(&self) -> Range<Lsn> {

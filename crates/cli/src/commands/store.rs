@@ -459,7 +459,7 @@ impl StoreCheck {
     async fn check_shard(&self, shard: ShardId, timelines: &[&Positions]) {
         let load_view = async || {
             let view = self.store.load_view(&ShardView::new(shard), 0).await?;
-            self.store.verify_runs(&view).await.map(|()| view)
+            self.store.verify_latest_runs(view).await
         };
         let view = match repeat_check(load_view).await {
             Ok(view) => view,

@@ -35,6 +35,13 @@ pub(crate) async fn run_command(settings: LogNodeSettings) -> anyhow::Result<()>
             format_ranges(&recovery.unprotected_ranges)
         );
     }
+    if !recovery.lost_page_ranges.is_empty() {
+        text += &format!(
+            "past pages that are lost, because log expired during the backup:\n{}\n\
+             The log, the current pages and all later past pages are intact.\n",
+            format_ranges(&recovery.lost_page_ranges)
+        );
+    }
     write_output(text.as_bytes())
 }
 

@@ -132,6 +132,12 @@ impl<'a> PageHistory<'a> {
             .then(|| self.locate_layer(None, self.get_first_lsn()))
     }
 
+    /// Returns whether this timeline's log continues that of `snapshot` up to `lsn`. Only then does it repeat
+    /// the later records that an inexact snapshot has.
+    pub fn shares_log(self, snapshot: Layer, lsn: Lsn) -> bool {
+        self.catalog.find_author(self.spec.id, lsn) == snapshot.timeline
+    }
+
     /// Returns what lies below the timeline's own changes up to `lsn`, or `None` if that is zeros.
     pub fn find_inherited_pages(self, lsn: Lsn) -> Option<InheritedPages> {
         let fork_lsn = self.catalog.get_branch(self.spec.id)?.fork_lsn;

@@ -92,8 +92,11 @@ impl History {
         let (store, spec) = (self.shared.catalog.get_store(), &source.spec);
         let log = store.get_stored_log(&source.catalog, spec.id, spec.segment_size);
         match Box::pin(log.read_segment_range(range.clone())).await {
-            Err(StoreError::NotFound { .. }) => (self.reader.read_range(spec.id, range).await)
-                .map_err(|error| HistoryError::Log(Arc::new(error))),
+            // On a directory, an upload stores the checksums after the segment.
+            Err(StoreError::NotFound { .. } | StoreError::MissingChecksums { .. }) => {
+                (self.reader.read_range(spec.id, range).await)
+                    .map_err(|error| HistoryError::Log(Arc::new(error)))
+            }
             result => Ok(result?),
         }
     }

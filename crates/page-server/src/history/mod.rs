@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tonic::Status;
 use walbroker_catalog::{Catalog, TimelineSpec};
 use walbroker_client::{ClientError, ClientSettings, LogReader};
-use walbroker_core::{ShardId, TenantId, TimelineId};
+use walbroker_core::{Lsn, ShardId, TenantId, TimelineId};
 use walbroker_page_core::{ExpiredLsn, Layer, PageHistory, RangeReplay};
 use walbroker_remote_store::StoreError;
 use walbroker_remote_store::checkpoints::{StoredLayer, TransferBudget};
@@ -71,6 +71,8 @@ pub(crate) enum HistoryError {
     Expired(#[from] ExpiredLsn),
     #[error("the page snapshot of timeline {} at LSN {} is missing or corrupt", .0.timeline, .0.end_lsn)]
     LostSnapshot(Layer),
+    #[error("the restored backup lacked the pages of timeline {0} below LSN {1}")]
+    LostPastPages(TimelineId, Lsn),
     #[error(transparent)]
     Store(Arc<StoreError>),
     #[error(transparent)]
@@ -208,7 +210,9 @@ impl History {
                 == Some(source.get_history().get_first_lsn())
         };
         match error {
-            HistoryError::Expired(_) => Status::out_of_range(message),
+            HistoryError::Expired(_) | HistoryError::LostPastPages(..) => {
+                Status::out_of_range(message)
+            }
             HistoryError::LostSnapshot(snapshot)
                 if (self.shared.catalog.refresh_catalog().await).is_ok_and(has_same_start) =>
             {

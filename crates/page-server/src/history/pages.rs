@@ -187,6 +187,7 @@ impl History {
         if has_page_image(&tail_delta) {
             return Ok(tail_delta);
         }
+        self.require_exact_snapshot(source, lsn).await?;
         let delta = self.read_layer_delta(source, layers, page_number).await?;
         Ok([delta, tail_delta].concat())
     }

@@ -53,6 +53,22 @@ impl History {
         }
     }
 
+    /// Fails if the snapshot of `source` has records that its log up to `lsn` lacks.
+    pub(super) async fn require_exact_snapshot(
+        &self,
+        source: &Source,
+        lsn: Lsn,
+    ) -> Result<(), HistoryError> {
+        let history = source.get_history();
+        if let Some(snapshot) = history.find_snapshot()
+            && let Some(exact_lsn) = self.load_snapshot(source, snapshot).await?.get_exact_lsn()
+            && (lsn < exact_lsn || !history.shares_log(snapshot, exact_lsn))
+        {
+            return Err(HistoryError::LostPastPages(snapshot.timeline, exact_lsn));
+        }
+        Ok(())
+    }
+
     fn start_snapshot(self: &Arc<Self>, source: &Source, lsn: Lsn) -> SnapshotState {
         let (history, source) = (self.clone(), source.clone());
         let task = self.runtime.spawn(async move {
@@ -62,6 +78,8 @@ impl History {
             if let Err(error) = cleanup.await {
                 tracing::warn!(%error, "cannot delete unused layers of past pages");
             }
+            // The result is as inexact as the last snapshot, which only the same log can correct.
+            (history.require_exact_snapshot(&source, Lsn(u64::MAX))).await?;
             let layer = source.get_history().locate_layer(None, lsn);
             let stored = history.start_build(&source, layer).await?;
             Ok((history.create_writer(&source).verify_layer(layer, stored)).await?)

@@ -29,6 +29,7 @@ cfg_if::cfg_if! {
         mod pruning;
         mod recovery;
         mod snapshots;
+        mod start_recovery;
         mod store_client;
         mod sweep_queue;
 

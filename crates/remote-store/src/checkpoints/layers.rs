@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use walbroker_catalog::Catalog;
@@ -17,6 +18,7 @@ use super::PageContent;
 use super::batch::PageBatch;
 use super::block::PageKey;
 use super::completeness::MAX_CONCURRENT_CHECKS;
+use super::copy::TimelineCopy;
 use super::page_list::PackedLists;
 use super::run::{Run, RunId, RunReference};
 use super::run_writer::{RunWriter, ShardStore, TransferBudget, WriteContext};
@@ -24,6 +26,7 @@ use super::view::ShardView;
 use super::writer::CheckpointError;
 use crate::envelope::Envelope;
 use crate::keys::CHECKPOINTS_PREFIX;
+use crate::partials::ignore_unreadable;
 use crate::retry::retry_corrupt_read;
 use crate::{ObjectReference, RemoteStore, StoreError};
 
@@ -33,11 +36,17 @@ const LAYER_ENVELOPE: Envelope = Envelope {
     version: 1,
 };
 
+/// Holds a [`RunReference`] and [`StoredLayer::get_exact_lsn`]. Release 0.6.0 refuses it.
+const INEXACT_LAYER_ENVELOPE: Envelope = Envelope {
+    version: 2,
+    ..LAYER_ENVELOPE
+};
+
 const SNAPSHOT_START: &str = "all";
 
 /// A layer with its index.
 #[derive(Clone, Debug)]
-pub struct StoredLayer(Arc<Run>);
+pub struct StoredLayer(Arc<Run>, Option<Lsn>);
 
 impl StoredLayer {
     /// Returns the decoder's state at the layer's end.
@@ -45,10 +54,22 @@ impl StoredLayer {
         self.0.timelines.get_position(0).decoder
     }
 
+    /// Returns `Some` for a snapshot that a recovery has taken from a later checkpoint, and for its successors
+    /// below that. It has the records up to that LSN too, so it gives no page at a lower one.
+    pub fn get_exact_lsn(&self) -> Option<Lsn> {
+        self.1
+    }
+
     /// Returns the object that names the run, which is that of `layer`.
     pub fn build_reference(&self, shard: ShardId, layer: Layer) -> ObjectReference {
-        let data = LAYER_ENVELOPE.encode_value(&self.0.reference);
-        ObjectReference::from_trailer(format_layer_key(shard, layer), &data)
+        ObjectReference::from_trailer(format_layer_key(shard, layer), &self.encode_reference())
+    }
+
+    fn encode_reference(&self) -> Bytes {
+        match self.1 {
+            Some(exact_lsn) => INEXACT_LAYER_ENVELOPE.encode_value(&(&self.0.reference, exact_lsn)),
+            None => LAYER_ENVELOPE.encode_value(&self.0.reference),
+        }
     }
 
     /// Estimates the memory of the index.
@@ -94,7 +115,7 @@ fn build_page_key(page_number: u32) -> PageKey {
     }
 }
 
-fn build_view(shard: ShardId, layers: &[StoredLayer]) -> ShardView {
+pub(super) fn build_view(shard: ShardId, layers: &[StoredLayer]) -> ShardView {
     ShardView {
         runs: layers.iter().map(|layer| layer.0.clone()).collect(),
         ..ShardView::new(shard)
@@ -108,11 +129,47 @@ impl RemoteStore {
         shard: ShardId,
         layer: Layer,
     ) -> Result<Option<StoredLayer>, StoreError> {
-        let Some(reference) = self.read_layer_reference(shard, layer).await? else {
+        let Some((reference, exact_lsn)) = self.read_layer_reference(shard, layer).await? else {
             return Ok(None);
         };
         let run = self.load_run(shard, reference).await?;
-        Ok(Some(StoredLayer(Arc::new(run))))
+        Ok(Some(StoredLayer(Arc::new(run), exact_lsn)))
+    }
+
+    /// Returns the snapshot `layer` if the store has all of its objects. `None` rests on a confirmed absence.
+    pub(super) async fn load_complete_snapshot(
+        &self,
+        shard: ShardId,
+        layer: Layer,
+    ) -> Result<Option<StoredLayer>, StoreError> {
+        let load = async {
+            let key = format_layer_key(shard, layer);
+            let stored =
+                (self.load_layer(shard, layer).await?).ok_or(StoreError::NotFound { key })?;
+            self.require_parts(&build_view(shard, std::slice::from_ref(&stored)))
+                .await?;
+            Ok(stored)
+        };
+        match load.await {
+            Err(StoreError::NotFound { key }) => match self.confirm_absence(&key).await? {
+                true => Ok(None),
+                false => Err(StoreError::UnconfirmedAbsence { key }),
+            },
+            result => ignore_unreadable(result),
+        }
+    }
+
+    /// Returns the listed snapshots that `timeline` has written, the highest first.
+    pub(super) async fn list_snapshots(
+        &self,
+        shard: ShardId,
+        timeline: TimelineId,
+    ) -> Result<Vec<Layer>, StoreError> {
+        let prefix = format_history_prefix(shard, Some(timeline));
+        let objects = self.list_objects(&prefix).await?;
+        let entries = objects.iter().filter_map(|it| parse_layer_key(&it.key));
+        let entries = entries.filter(|(layer, sequence)| layer.is_snapshot() && sequence.is_none());
+        Ok(entries.map(|(layer, _)| layer).sorted().rev().collect())
     }
 
     /// Reads and verifies every object of `layer`.
@@ -130,16 +187,24 @@ impl RemoteStore {
         &self,
         shard: ShardId,
         layer: Layer,
-    ) -> Result<Option<RunReference>, StoreError> {
+    ) -> Result<Option<(RunReference, Option<Lsn>)>, StoreError> {
         self.get_suspension().require_inactive()?;
         let key = format_layer_key(shard, layer);
         retry_corrupt_read(|| async {
             let Some(content) = self.read_object(&key).await? else {
                 return Ok(None);
             };
-            let mut reference: RunReference = LAYER_ENVELOPE.decode_value(&key, &content)?;
+            let (mut reference, exact_lsn): (RunReference, _) = match LAYER_ENVELOPE
+                .decode_value(&key, &content)
+            {
+                Err(StoreError::UnsupportedVersion { .. }) => {
+                    let (reference, lsn) = INEXACT_LAYER_ENVELOPE.decode_value(&key, &content)?;
+                    (reference, Some(lsn))
+                }
+                result => (result?, None),
+            };
             reference.id.layer = Some(layer);
-            Ok(Some(reference))
+            Ok(Some((reference, exact_lsn)))
         })
         .await
     }
@@ -200,7 +265,7 @@ impl RemoteStore {
                 if objects.iter().filter_map(|object| object.0).all_equal() {
                     continue;
                 }
-                let Some(reference) = self.read_layer_reference(shard, layer).await? else {
+                let Some((reference, _)) = self.read_layer_reference(shard, layer).await? else {
                     continue;
                 };
                 objects.retain(|object| object.0.is_some_and(|it| it != reference.id.sequence));
@@ -218,7 +283,7 @@ impl RemoteStore {
 }
 
 /// Stores the layers of one shard. Writes are retried until they succeed.
-pub struct LayerWriter(Arc<ShardStore>);
+pub struct LayerWriter(pub(super) Arc<ShardStore>);
 
 impl LayerWriter {
     /// `context` must find no cached page.
@@ -255,7 +320,7 @@ impl LayerWriter {
         };
         let (writer, base) = (self.start_run(layer), ShardView::new(self.0.shard));
         let run = writer.write_checkpoint(&base, &checkpoint).await;
-        self.commit_run(layer, run).await
+        self.commit_run(layer, run, None).await
     }
 
     /// Stores `layer`, whose range `inputs` cover, oldest first.
@@ -266,7 +331,36 @@ impl LayerWriter {
     ) -> Result<StoredLayer, StoreError> {
         let view = build_view(self.0.shard, inputs);
         let run = self.start_run(layer).merge_runs(&view, || view.clone());
-        self.commit_run(layer, run.await).await
+        let exact_lsn = inputs.first().and_then(StoredLayer::get_exact_lsn);
+        self.commit_run(layer, run.await, exact_lsn).await
+    }
+
+    /// Stores the snapshot `layer` with the pages that `view` has at the later `position`. Repeating a patch is
+    /// harmless, so the log from the layer's end on gives every page from that position on.
+    pub(super) async fn copy_checkpoint(
+        &self,
+        layer: Layer,
+        view: &ShardView,
+        position: ReplayPosition,
+    ) -> Result<StoredLayer, StoreError> {
+        // Of the record that the layer's end splits, only one that is still incomplete is not in the pages.
+        let (mut decoder, record) = (
+            RecordDecoder::default(),
+            position.decoder.get_partial_record(),
+        );
+        let byte_count = (record.len() as u64).saturating_sub(position.lsn - layer.end_lsn);
+        decoder.decode_chunk(&record[..byte_count as usize], |_, _| {});
+        let copy = TimelineCopy {
+            view: view.clone(),
+            timeline: position.timeline,
+            position: ReplayPosition {
+                lsn: layer.end_lsn,
+                decoder,
+                ..ReplayPosition::default()
+            },
+        };
+        let run = self.start_run(layer).copy_timelines(vec![copy]).await;
+        self.commit_run(layer, run, Some(position.lsn)).await
     }
 
     /// Succeeds once log nodes have found every object of `stored` in their stores.
@@ -301,19 +395,20 @@ impl LayerWriter {
         &self,
         layer: Layer,
         run: Result<Run, CheckpointError>,
+        exact_lsn: Option<Lsn>,
     ) -> Result<StoredLayer, StoreError> {
         let ShardStore { store, shard, .. } = &*self.0;
         let key = format_layer_key(*shard, layer);
         let commit = async {
-            let run = run?;
-            let data = LAYER_ENVELOPE.encode_value(&run.reference);
+            let stored = StoredLayer(Arc::new(run?), exact_lsn.filter(|&lsn| lsn > layer.end_lsn));
+            let data = stored.encode_reference();
             self.0
                 .create_with_retries(&key, data, WriteOutcome::ManifestFailure)
                 .await
-                .map(|()| run)
+                .map(|()| stored)
         };
         match commit.await {
-            Ok(run) => Ok(StoredLayer(Arc::new(run))),
+            Ok(stored) => Ok(stored),
             Err(CheckpointError::Store(error)) => Err(error),
             Err(_) => (store.load_layer(*shard, layer).await?).ok_or(StoreError::NotFound { key }),
         }

@@ -7,6 +7,7 @@
 mod batch;
 mod block;
 mod completeness;
+mod copy;
 mod layers;
 mod list_budget;
 mod manifest;
@@ -21,6 +22,7 @@ mod positions;
 mod run;
 mod run_probe;
 mod run_writer;
+mod snapshot_recovery;
 #[cfg(test)]
 mod tests;
 mod time_slice;

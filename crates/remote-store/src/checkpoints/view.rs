@@ -80,6 +80,29 @@ impl RemoteStore {
         Ok(ShardView::from_manifest(shard, &latest, runs))
     }
 
+    /// Does [`Self::verify_runs`] for `view`, or for a later one if merges delete its runs meanwhile, and returns
+    /// that view. It reads no run twice, and the newest first, because those are merged soonest.
+    pub async fn verify_latest_runs(&self, mut view: ShardView) -> Result<ShardView, StoreError> {
+        let mut verified = ShardView::new(view.shard);
+        while let Some(run) = view.iter_runs_outside(&verified).last().cloned() {
+            let single_run = ShardView {
+                runs: vec![run.clone()],
+                ..ShardView::new(view.shard)
+            };
+            match self.verify_runs(&single_run).await {
+                Ok(()) => verified.runs.push(run),
+                Err(error @ StoreError::NotFound { .. }) => {
+                    view = self.load_view(&view, 0).await?;
+                    if single_run.iter_runs_outside(&view).next().is_none() {
+                        return Err(error);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(view)
+    }
+
     /// Reads and verifies every block of `view`, one object at a time.
     pub async fn verify_runs(&self, view: &ShardView) -> Result<(), StoreError> {
         for run in &view.runs {

@@ -384,3 +384,24 @@ async fn lost_run_is_no_reason_to_drop_the_only_copy_of_expired_log() {
         "{error}"
     );
 }
+
+#[tokio::test]
+async fn verification_follows_a_merge_but_fails_for_a_run_that_is_still_named() {
+    let fixture = Fixture::with_cluster().await;
+    let writer = fixture.claim_usable_view().await;
+    let mut outdated = write_pages(&writer, 1, 0).await;
+    let compaction = loop {
+        match writer.compact_runs(false).await.unwrap() {
+            Some(compaction) => break compaction,
+            None => outdated = write_pages(&writer, 1, outdated.runs.len() as u8).await,
+        }
+    };
+    let expected_number = compaction.view.manifest_number;
+    writer.delete_inputs(compaction).await.unwrap();
+    let view = fixture.store.verify_latest_runs(outdated).await.unwrap();
+    assert_eq!(view.manifest_number, expected_number);
+
+    fixture.remove_first_part_of_last_run(&view);
+    let result = fixture.store.verify_latest_runs(view).await;
+    assert!(matches!(result, Err(StoreError::NotFound { .. })));
+}

@@ -21,12 +21,12 @@ use crate::support::{
 
 /// One more than are written.
 const READ_PAGE_COUNT: u32 = 5;
-const SEGMENT_BYTES: u64 = 16 << 10;
+pub(super) const SEGMENT_BYTES: u64 = 16 << 10;
 
 /// A timeline with its whole log, the inherited and the expired bytes included.
 #[derive(Clone)]
-struct Log {
-    id: TimelineId,
+pub(super) struct Log {
+    pub(super) id: TimelineId,
     bytes: Vec<u8>,
 }
 
@@ -47,14 +47,14 @@ fn generate_updates(seed: u64, count: usize) -> Vec<u8> {
 }
 
 impl Log {
-    async fn create(client: &Client, segment_bytes: u64) -> Self {
+    pub(super) async fn create(client: &Client, segment_bytes: u64) -> Self {
         Self {
             id: create_timelines(client, 1, segment_bytes).await[0].id,
             bytes: Vec::new(),
         }
     }
 
-    fn get_end_lsn(&self) -> Lsn {
+    pub(super) fn get_end_lsn(&self) -> Lsn {
         Lsn(self.bytes.len() as u64)
     }
 
@@ -66,7 +66,7 @@ impl Log {
         self.bytes.extend(bytes);
     }
 
-    async fn append_updates(&mut self, client: &Client, count: usize) {
+    pub(super) async fn append_updates(&mut self, client: &Client, count: usize) {
         let updates = generate_updates(self.bytes.len() as u64 ^ self.id.low, count);
         self.append_bytes(client, &updates).await;
     }
@@ -82,11 +82,11 @@ impl Log {
         Ok(Self { id, bytes })
     }
 
-    async fn create_branch(&self, client: &Client, lsn: Lsn) -> Self {
+    pub(super) async fn create_branch(&self, client: &Client, lsn: Lsn) -> Self {
         self.try_branch(client, lsn).await.unwrap()
     }
 
-    fn build_pages(&self, lsn: Lsn) -> Vec<Vec<u8>> {
+    pub(super) fn build_pages(&self, lsn: Lsn) -> Vec<Vec<u8>> {
         let mut pages = vec![vec![0; PAGE_SIZE]; READ_PAGE_COUNT as usize];
         RecordDecoder::default().decode_chunk(&self.bytes[..lsn.0 as usize], |record, _| {
             if let Record::Update {
@@ -101,7 +101,7 @@ impl Log {
         pages
     }
 
-    async fn verify_pages(&self, client: &Client) {
+    pub(super) async fn verify_pages(&self, client: &Client) {
         let (reader, lsn) = (client.create_page_reader(), self.get_end_lsn());
         for (expected, number) in self.build_pages(lsn).iter().zip(0..) {
             let page = reader
@@ -112,7 +112,7 @@ impl Log {
         }
     }
 
-    async fn verify_past_pages(&self, client: &Client, lsn: Lsn) {
+    pub(super) async fn verify_past_pages(&self, client: &Client, lsn: Lsn) {
         let reader = client.create_page_reader();
         for (expected, number) in self.build_pages(lsn).iter().zip(0..) {
             let page = reader.get_past_page(self.id, number, lsn, TIMEOUT);
@@ -134,7 +134,7 @@ impl Log {
         .await;
     }
 
-    async fn expire_log(&self, client: &Client, lsn: Lsn) {
+    pub(super) async fn expire_log(&self, client: &Client, lsn: Lsn) {
         wait_until("the log has expired", async || {
             let result = client.expire_log(self.id, lsn).await;
             result.is_ok_and(|result| result.archive_start_lsn == lsn)
@@ -142,7 +142,7 @@ impl Log {
         .await;
     }
 
-    async fn get_history_prefix(&self, client: &Client) -> String {
+    pub(super) async fn get_history_prefix(&self, client: &Client) -> String {
         let ConsumerSpec::Shard(shard) = client.find_timeline(self.id).await.unwrap().consumer
         else {
             panic!("timeline {} has no page server", self.id);
@@ -151,7 +151,7 @@ impl Log {
     }
 }
 
-async fn delete_timeline(client: &Client, log: &Log) {
+pub(super) async fn delete_timeline(client: &Client, log: &Log) {
     let catalog = client.get_catalog_client();
     catalog.delete_timelines(&[log.id]).await.unwrap();
 }
@@ -499,6 +499,8 @@ async fn lost_manifests_of_expired_log_are_a_finding() {
     for path in &list_manifests()[1..] {
         std::fs::remove_file(path).unwrap();
     }
+    // With its snapshot, the remaining checkpoint could continue.
+    std::fs::rename(store.join(&prefix), &backup).unwrap();
     cluster.start_node(FIRST_SERVER).await.unwrap();
     let finding = format!("the checkpoint of timeline {} ends at LSN 0", log.id);
     let reader = client.create_page_reader();
@@ -508,6 +510,11 @@ async fn lost_manifests_of_expired_log_are_a_finding() {
         .unwrap_err();
     assert!(error.to_string().contains(&finding), "{error}");
     wait_for_status_text(&cluster, &finding, true).await;
+
+    cluster.get_node_mut(FIRST_SERVER).kill_process().unwrap();
+    std::fs::rename(&backup, store.join(&prefix)).unwrap();
+    cluster.start_node(FIRST_SERVER).await.unwrap();
+    log.verify_pages(client).await;
 }
 
 #[tokio::test]

@@ -8,6 +8,7 @@ mod fixture;
 mod followers;
 mod hibernation;
 mod history;
+mod live_backups;
 mod reads;
 mod restarts;
 mod shard_moves;

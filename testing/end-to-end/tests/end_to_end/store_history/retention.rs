@@ -269,7 +269,7 @@ async fn log_waits_for_its_page_server_whose_pages_outlast_it() {
 
 /// The page server learns of the loss at a read while it runs, and at the load after a restart.
 #[tokio::test]
-async fn lost_run_with_expired_log_is_a_finding_and_stops_only_its_shard() {
+async fn lost_run_and_snapshot_are_a_finding_and_stop_only_their_shard() {
     let mut cluster = TestCluster::start(|settings| {
         settings.store = None;
         // One checkpoint at the exit leaves no merge, which could replace the lost run.
@@ -312,6 +312,7 @@ async fn lost_run_with_expired_log_is_a_finding_and_stops_only_its_shard() {
     let runs = store.join(format!("{CHECKPOINTS_PREFIX}{}/runs", shards[0]));
     let backup = cluster.get_directory().join("runs");
     std::fs::rename(&runs, &backup).unwrap();
+    std::fs::remove_dir_all(runs.with_file_name("history")).unwrap();
     let finding = "page checkpoint is lost or corrupt";
 
     for is_restarted in [false, true] {
