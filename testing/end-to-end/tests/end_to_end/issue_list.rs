@@ -30,3 +30,15 @@ fn documentation_lists_every_expected_failure_and_no_other() {
     let difference = Vec::from_iter(tested_names.symmetric_difference(&listed_names));
     assert!(difference.is_empty(), "{difference:?}");
 }
+
+#[test]
+fn readme_has_the_title_of_every_known_issue_and_no_other() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let document = read_to_string(root.join("docs/known-issues.md")).unwrap();
+    let entries = document.lines().filter(|line| line.starts_with("- "));
+    let titles = entries.map(|line| line.split("**").nth(1).unwrap());
+    let readme = read_to_string(root.join("README.md")).unwrap();
+    let (_, section) = readme.split_once("## Known issues").unwrap();
+    let lines = section.lines().filter_map(|line| line.strip_prefix("- "));
+    assert_eq!(Vec::from_iter(lines), Vec::from_iter(titles));
+}
