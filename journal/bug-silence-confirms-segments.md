@@ -22,6 +22,10 @@ They now answer each other through the store: each overwrites one object with re
 **Cost.** An upload asks the same peers as before, and commits ask none. It now waits for a slow answer, where it gave up after a second. An offload or a fork adds one or two GETs by peers
 for each object. A node that alone reaches the store still uploads, but frees nothing and serves only the objects that it has recently compared, so its writers stop at the disk budget or the retention limit.
 
+`region-slice` was not measured. The small `store-bandwidth` and `slow-store-large-segments` ran four times each beside 0.6.0, on a machine with a load of about 110 on 32 cores.
+Each build failed four of its eight runs, and two earlier runs of this one had failed too, so that machine shows no cost and excludes none. In the pair that passed both, the longest
+upload lags were 13.7 s and 7.5 s, against 13.6 s and 7.0 s.
+
 **What remains.** Two nodes on one exact copy that reach no other node confirm each other, even in a larger fleet. Their inputs are those of two survivors on the original, which must trim.
 
 **Tests.** `node_without_peers_trims_no_segment_that_only_the_copy_has`, `node_without_peers_serves_no_segment_of_a_diverged_copy`,
