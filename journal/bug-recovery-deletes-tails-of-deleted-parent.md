@@ -8,3 +8,5 @@
   replicas and detached segments of a deleted parent, because a node that has missed the deletion may have the last copy.
 - **Cost.** With a retained log in the catalog, each recovery lists the tail objects once.
 - **Tests.** `branch_of_a_deleted_parent_is_recovered_from_the_tail_objects_of_an_earlier_backup`. No test covers the node that has missed the deletion.
+- **A false lead.** `require_last_counter` was documented to precede deletions, and had no caller. It had guarded the earlier deletion of tail objects. Each deletion of log now rests on a catalog position or a
+  replacement in the same store, so it was removed.
