@@ -12,8 +12,8 @@ use walbroker_core::NodeId;
 
 use crate::identity::{IdentityRecord, MARKER_KEY, Marker, StoredIdentity};
 use crate::keys::{
-    CATALOG_PREFIX, CHECKPOINTS_PREFIX, IDENTITY_PREFIX, SEGMENTS_PREFIX, TAILS_PREFIX,
-    TIMES_PREFIX,
+    CATALOG_PREFIX, CHECKPOINTS_PREFIX, IDENTITY_PREFIX, REVOCATIONS_PREFIX, SEGMENTS_PREFIX,
+    TAILS_PREFIX, TIMES_PREFIX,
 };
 use crate::write_counter::COUNTERS_PREFIX;
 use crate::{RemoteStore, StoreError, StoreId};
@@ -188,8 +188,15 @@ impl RemoteStore {
     /// Compares the keys and sizes of all objects, the end of the chain, and the write counters, which
     /// are the only objects that a node overwrites and relies on.
     async fn require_complete_copy(&self, previous: &Self) -> Result<(), StoreError> {
-        let mut prefixes =
-            Vec::from([CATALOG_PREFIX, COUNTERS_PREFIX, TIMES_PREFIX].map(str::to_owned));
+        let mut prefixes = Vec::from(
+            [
+                CATALOG_PREFIX,
+                COUNTERS_PREFIX,
+                REVOCATIONS_PREFIX,
+                TIMES_PREFIX,
+            ]
+            .map(str::to_owned),
+        );
         for prefix in [SEGMENTS_PREFIX, CHECKPOINTS_PREFIX, TAILS_PREFIX] {
             prefixes.extend(previous.list_child_prefixes(prefix).await?);
         }
@@ -215,10 +222,13 @@ impl RemoteStore {
         Ok(())
     }
 
-    /// Fails if only `previous` has some log bytes, because a recovery would list them as gone. An
-    /// object of another size passes: the backup may be its repair.
+    /// Fails if only `previous` has some log bytes, or page layers that may have replaced expired ones,
+    /// because no recovery restores them. An object of another size passes: the backup may be its repair.
     async fn require_log_of(&self, previous: &Self) -> Result<(), StoreError> {
-        let prefixes = previous.list_child_prefixes(SEGMENTS_PREFIX).await?;
+        let mut prefixes = previous.list_child_prefixes(SEGMENTS_PREFIX).await?;
+        prefixes.extend(previous.list_child_prefixes(TAILS_PREFIX).await?);
+        let shard_prefixes = previous.list_child_prefixes(CHECKPOINTS_PREFIX).await?;
+        prefixes.extend(shard_prefixes.into_iter().map(|shard| shard + "history/"));
         let (missing_count, first_key) = count_keys(&prefixes, async |prefix| {
             let (objects, expected_objects) =
                 tokio::try_join!(self.list_objects(prefix), previous.list_objects(prefix))?;
@@ -230,7 +240,7 @@ impl RemoteStore {
         let location = previous.get_location();
         first_key.map_or(Ok(()), |key| {
             Err(self.create_adoption_error(format!(
-                "{missing_count} objects under {SEGMENTS_PREFIX} exist only in {location}, such as {key}. Copy them first, or omit --from to do without them"
+                "{missing_count} objects under {SEGMENTS_PREFIX}, {TAILS_PREFIX} or {CHECKPOINTS_PREFIX}SHARD/history/ exist only in {location}, such as {key}. Copy them first, or omit --from to do without them"
             )))
         })
     }

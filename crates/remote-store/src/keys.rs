@@ -15,6 +15,8 @@ pub(crate) const IDENTITY_PREFIX: &str = "catalog/identity/";
 pub(crate) const MARKS_PREFIX: &str = "marks/";
 /// The prefix of the objects that test the store.
 pub const PROBES_PREFIX: &str = "probes/";
+/// The prefix of the revoked keys' hashes.
+pub const REVOCATIONS_PREFIX: &str = "revocations/";
 /// The prefix of complete and partial segments.
 pub const SEGMENTS_PREFIX: &str = "segments/";
 /// The prefix of the tail objects of version 0.5.0 and earlier.

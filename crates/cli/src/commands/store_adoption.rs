@@ -39,7 +39,7 @@ pub(crate) struct Arguments {
     /// The URL of the previous store's service, or "aws" [default: --store-endpoint]
     #[arg(long, value_name = "URL", requires = "from")]
     from_endpoint: Option<String>,
-    /// Compare only the names of segments, because --store is a backup. Each log node then needs --recover-store
+    /// Compare only the names of segments, tail objects and page layers, because --store is a backup. Each log node then needs --recover-store
     #[arg(long)]
     restored: bool,
 }

@@ -68,6 +68,11 @@ impl ObjectVerification for ObjectVerifier {
             .await
             .map_err(|error| Status::unavailable(error.to_string()))?;
         let mut has_object = result.map_err(|error| Status::unavailable(error.to_string()))?;
+        // A retired store misses every new object of the cluster, which says nothing about the caller's.
+        if !has_object && let Err(error) = store.check_identity().await {
+            store.get_suspension().request_check();
+            return Err(Status::unavailable(error.to_string()));
+        }
         // This read can be long, so it ends with the call.
         if has_object && request.precedes_discard {
             let result = store.read_digest(&object.key, request.byte_count).await;

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use walbroker_catalog::ConsumerSpec;
 use walbroker_client::ClientSettings;
+use walbroker_proto::v1::VerifyObjectRequest;
+use walbroker_proto::v1::object_verification_client::ObjectVerificationClient;
 use walbroker_remote_store::{AdoptionSource, HistoryFile, StoreId};
 
 use super::changed_copies::delete_timeline;
@@ -188,6 +190,55 @@ async fn backup_in_a_new_location_needs_an_adoption_and_the_recovery_of_each_dis
         .await;
     let verification = ["store", "verify", "--store", backup.to_str().unwrap()];
     cluster.run_command(&verification).await;
+}
+
+#[tokio::test]
+async fn backup_does_not_retire_the_only_store_with_a_tail_object_or_a_page_layer() {
+    let (mut cluster, store, log) = start_with_log().await;
+    cluster.stop_nodes().await.unwrap();
+    let backup = copy_store(&cluster, &store, "backup").await;
+    let build_restore = || {
+        let mut adoption = build_adoption(&cluster, &backup, &store);
+        adoption.arg("--restored");
+        adoption
+    };
+    let layer_key = format!("checkpoints/0/history/{}/all-1", log.timeline);
+    for key in ["tails/1/1-1-1.v1", &layer_key] {
+        let write_object = |path: PathBuf| {
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, "content").unwrap();
+        };
+        write_object(store.join(key));
+        expect_failure(build_restore(), &format!("such as {key}")).await;
+        write_object(backup.join(key));
+    }
+    expect_success(build_restore(), b"").await;
+}
+
+/// One trusted miss would make every starting node on the adopted store exit.
+#[tokio::test]
+async fn running_node_on_a_retired_store_denies_no_object() {
+    let (cluster, store, _) = start_with_log().await;
+    let client = cluster.connect_client().await;
+    let request = VerifyObjectRequest {
+        cluster: (client.get_catalog_client().get_catalog().get_cluster_id()).to_string(),
+        key: "probes/absent".to_owned(),
+        byte_count: 8,
+        ..VerifyObjectRequest::default()
+    };
+    let address = cluster.get_node(LOG_NODES[0]).address.to_string();
+    let channel = client.get_transport().create_node_channel(&address);
+    let mut verifier = ObjectVerificationClient::new(channel.unwrap());
+    let reply = verifier.verify_object(request.clone()).await.unwrap();
+    assert!(!reply.get_ref().has_object);
+
+    let copy = copy_store(&cluster, &store, "copy").await;
+    let [old, new] =
+        [store, copy].map(|path| RemoteStore::open(&StoreSettings::from_directory(&path)).unwrap());
+    let source = AdoptionSource::Backup(Some(&old));
+    new.adopt_store(source).await.unwrap();
+    let status = verifier.verify_object(request).await.unwrap_err();
+    assert!(status.message().contains("is retired"), "{status}");
 }
 
 #[tokio::test]
