@@ -1,6 +1,8 @@
 //! Refuses values that parse, but whose author probably means something else.
 //!
 //! Each check accepts text that is not of its type, for which the type's parser has the error.
+//! [`crate::load_settings`] checks every argument by its type, and a duration inside another value
+//! goes through [`parse_duration`].
 
 use std::any::TypeId;
 use std::path::PathBuf;
@@ -17,6 +19,8 @@ const MIN_UNITLESS_SIZE: ByteSize = ByteSize::mib(1);
 pub enum Ambiguity {
     #[error("the unit M is ambiguous: write m for minutes, or months")]
     MinutesOrMonths,
+    #[error("the units m and M are ambiguous: write min or months")]
+    MinutesInLongDuration,
     #[error("a number lacks its unit")]
     SplitNumber,
     #[error("the size needs a unit, such as B, KiB, MiB or GiB")]
@@ -34,8 +38,7 @@ pub fn check_duration(text: &str) -> Result<(), Ambiguity> {
     if humantime::parse_duration(text).is_err() {
         return Ok(());
     }
-    let mut units = text.split(|character: char| !character.is_alphabetic());
-    if units.any(|unit| unit == "M") {
+    if iter_units(text).any(|unit| unit == "M") {
         return Err(Ambiguity::MinutesOrMonths);
     }
     // The parser reads "1 30s" as 130 s.
@@ -44,6 +47,24 @@ pub fn check_duration(text: &str) -> Result<(), Ambiguity> {
         return Err(Ambiguity::SplitNumber);
     }
     Ok(())
+}
+
+/// Parses a duration that passes [`check_duration`].
+pub fn parse_duration(text: &str) -> anyhow::Result<Duration> {
+    check_duration(text)?;
+    Ok(humantime::parse_duration(text)?)
+}
+
+/// Like [`parse_duration`], for a value that is plausibly months, so that `6m` can mean six of them.
+pub fn parse_long_duration(text: &str) -> anyhow::Result<Duration> {
+    if iter_units(text).any(|unit| unit.eq_ignore_ascii_case("m")) {
+        return Err(Ambiguity::MinutesInLongDuration.into());
+    }
+    parse_duration(text)
+}
+
+fn iter_units(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphabetic())
 }
 
 /// Checks the text of a size or of a rate in bytes per second.

@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use walbroker_core::{NodeId, TenantId};
 use walbroker_proto::{CertificateAuthority, Identity};
+use walbroker_service::ambiguity::parse_long_duration;
 
 use crate::output::OutputArguments;
 
@@ -50,8 +51,8 @@ pub(crate) struct CreateArguments {
     /// External consumers, such as 5000:7 for tenant 7, or 5000 for all tenants
     #[arg(long, value_name = "ID[:TENANT]", value_delimiter = ',', value_parser = parse_consumer)]
     consumers: Vec<Identity>,
-    /// Time until the new certificates expire
-    #[arg(long, value_name = "DURATION", default_value = "5years", value_parser = humantime::parse_duration)]
+    /// Time until the new certificates expire, such as 90d or 12months
+    #[arg(long, value_name = "DURATION", default_value = "5years", value_parser = parse_validity)]
     validity: Duration,
     /// Reissue the certificates of the named ids, or without ids those of admin and broker. A new authority also replaces their keys
     #[arg(long)]
@@ -158,6 +159,12 @@ fn check_consumer_ids(identities: &BTreeSet<Identity>) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn parse_validity(text: &str) -> anyhow::Result<Duration> {
+    let validity = parse_long_duration(text)?;
+    ensure!(!validity.is_zero(), "the certificates would expire at once");
+    Ok(validity)
 }
 
 fn parse_consumer(text: &str) -> anyhow::Result<Identity> {

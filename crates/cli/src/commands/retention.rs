@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::anyhow;
 use bytesize::ByteSize;
 use serde_json::json;
 use walbroker_client::{ClientSettings, PolicyPreview, RetentionPolicy, RetentionScope};
-use walbroker_service::ambiguity::check_duration;
+use walbroker_service::ambiguity::parse_long_duration;
 
 use crate::gateways::{GatewayAddresses, Route};
 use crate::output::{OutputArguments, format_count};
@@ -61,15 +61,8 @@ fn parse_scope(text: &str) -> Result<RetentionScope, &'static str> {
     scope.ok_or("expected `cluster`, `tenant:ID` or 32 hexadecimal digits")
 }
 
-/// `6m` is refused too: for an age it can mean six months, and an expiry cannot be undone.
 fn parse_max_age(text: &str) -> anyhow::Result<Duration> {
-    let mut units = text.split(|character: char| !character.is_alphabetic());
-    ensure!(
-        !units.any(|unit| unit.eq_ignore_ascii_case("m")),
-        "the units m and M are ambiguous: write min or months"
-    );
-    check_duration(text)?;
-    humantime::parse_duration(text)
+    parse_long_duration(text)
         .map_err(|error| anyhow!("expected a duration such as 7d, or `unlimited`: {error}"))
 }
 

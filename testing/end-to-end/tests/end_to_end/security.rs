@@ -632,6 +632,9 @@ async fn certs_create_adds_identities_under_the_same_authority() {
     create_certificates(&["--consumers=5000:0"]).await;
     for (argument, expected) in [
         ("--writers=9-1", "FIRST-LAST"),
+        ("--validity=12m", "write min or months"),
+        ("--validity=1y 6m", "write min or months"),
+        ("--validity=0s", "expire at once"),
         ("--consumers=101:0", "page-server-101 have the same id"),
         (
             "--consumers=5000:1",

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use anyhow::Context;
 use chrono::{DateTime, FixedOffset};
 use walbroker_core::Lsn;
-use walbroker_service::ambiguity::check_duration;
+use walbroker_service::ambiguity::parse_duration;
 
 use super::TimelineArguments;
 use crate::gateways::{GatewayAddresses, Route};
@@ -31,8 +31,7 @@ pub(super) fn parse_time(text: &str) -> anyhow::Result<SystemTime> {
             .context("expected RFC 3339 with an offset, or a duration and `ago`")?
             .into());
     };
-    check_duration(duration)?;
-    let time = SystemTime::now().checked_sub(humantime::parse_duration(duration)?);
+    let time = SystemTime::now().checked_sub(parse_duration(duration)?);
     Ok(time.unwrap_or(SystemTime::UNIX_EPOCH))
 }
 
