@@ -46,6 +46,7 @@ impl Service {
                     .await;
                 let read = service.client.get_reader().read_range(spec.id, range);
                 let data = read.await.map_err(convert_error)?;
+                service.reauthorize_consumer(caller, spec.id).await?;
                 service.metrics.read_bytes.inc_by(data.len() as u64);
                 Ok(ReadResponse { lsn, data })
             }

@@ -100,12 +100,10 @@ impl SubscribeCall {
                 });
             }
         };
-        // A consumer's right ends when the catalog names another.
-        if self.caller.identity.get_consumer_id().is_some() {
-            let lookup = self.service.client.find_timeline(self.timeline);
-            self.caller
-                .authorize_timeline(&lookup.await.map_err(convert_error)?)?;
-        }
+        (self
+            .service
+            .reauthorize_consumer(&self.caller, self.timeline))
+        .await?;
         self.subscription.skip_bytes(data.len());
         let metrics = &self.service.metrics;
         metrics.subscribed_bytes.inc_by(data.len() as u64);

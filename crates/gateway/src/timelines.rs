@@ -1,7 +1,7 @@
 //! Finds, creates and describes timelines.
 
 use walbroker_catalog::{ConsumerSpec, TimelineRequest, TimelineSpec};
-use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId};
+use walbroker_core::{Lsn, NodeId, SegmentSize, TenantId, TimelineId};
 use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::v1::create_timeline_request::Consumer;
 use walbroker_proto::v1::{CreateTimelineRequest, TimelineDescription};
@@ -25,6 +25,19 @@ impl Service {
         caller.authorize_timeline(&spec)?;
         _ = caller.pin.set(pin);
         Ok(spec)
+    }
+
+    /// Precedes each response of a stream, because a consumer's right ends when the catalog names another.
+    pub(crate) async fn reauthorize_consumer(
+        &self,
+        caller: &Caller,
+        timeline: TimelineId,
+    ) -> Result<(), Failure> {
+        if caller.identity.get_consumer_id().is_none() {
+            return Ok(());
+        }
+        let lookup = self.client.find_timeline(timeline);
+        caller.authorize_timeline(&lookup.await.map_err(convert_error)?)
     }
 
     pub(crate) async fn describe_spec(

@@ -6,7 +6,7 @@ use walbroker_client::{Client, ClientSettings};
 use walbroker_core::{Lsn, Term};
 
 use super::*;
-use crate::support::expect_failure;
+use crate::support::{expect_failure, wait_until};
 
 const READER: Identity = Identity::Reader(TenantId(TENANT));
 
@@ -156,6 +156,48 @@ async fn consumer_of_all_tenants_streams_its_own_timelines_and_changes_nothing()
         Code::PermissionDenied
     );
     expect_no_catalog_change(&client, specs[0].id).await;
+}
+
+#[tokio::test]
+async fn open_read_of_a_replaced_consumer_ends() {
+    // Far more than the buffers of a call hold.
+    const MIB_COUNT: u64 = 32;
+    let (cluster, identity) = (
+        start_cluster().await,
+        Identity::GlobalConsumer(NodeId(5000)),
+    );
+    let timeline = create_timeline(&cluster).await;
+    let set_consumer = async |flag| {
+        let arguments = ["timeline", "set-consumer", &timeline, flag];
+        cluster.run_command(&arguments).await
+    };
+    let mut writer = connect_stub(&cluster, 1, Identity::Admin);
+    let term = open_timeline(&mut writer, &timeline).await;
+    for index in 0..MIB_COUNT {
+        let request = build_append(&timeline, term, index << 20, vec![0; 1 << 20]);
+        writer.append(request).await.unwrap();
+    }
+    let start_read = async || {
+        let request = ReadRequest {
+            timeline: timeline.clone(),
+            ..ReadRequest::default()
+        };
+        connect_stub(&cluster, 1, identity).read(request).await
+    };
+    set_consumer("--external-consumer=5000").await;
+    let mut chunks = None;
+    wait_until("the consumer may read", async || {
+        chunks = start_read().await.ok();
+        chunks.is_some()
+    })
+    .await;
+    set_consumer("--external-consumer=5001").await;
+    wait_until("the gateway has the change", async || {
+        (start_read().await).is_err_and(|status| status.code() == Code::PermissionDenied)
+    })
+    .await;
+    let chunks = chunks.unwrap().into_inner().map_ok(drop);
+    expect_reason(chunks.try_collect::<()>().await, Reason::PermissionDenied);
 }
 
 #[tokio::test]
