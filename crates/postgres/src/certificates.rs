@@ -20,7 +20,7 @@ const MAX_PATH_LENGTH: u32 = 8;
 
 #[derive(Debug)]
 pub(crate) struct CertificateVerifier {
-    /// Each is trusted, also if it is no root. One whose issuer is among them is subject to that issuer.
+    /// Only the roots are trusted. The others can complete a path to a root.
     pub(crate) authorities: Vec<CertificateDer<'static>>,
     pub(crate) algorithms: WebPkiSupportedAlgorithms,
 }
@@ -119,7 +119,7 @@ fn get_public_key(der: &[u8]) -> Result<SubjectPublicKeyInfoDer<'_>, Certificate
         .into())
 }
 
-/// Returns a verified path from `leaf` to one of `authorities`. The caller checks name constraints.
+/// Returns a verified path from `leaf` to a root in `authorities`. The caller checks name constraints.
 fn find_path<'a, 'der>(
     leaf: &'a X509Certificate<'der>,
     intermediates: &'a [X509Certificate<'der>],
@@ -131,9 +131,7 @@ fn find_path<'a, 'der>(
         check_validity(subject, now)?;
         check_extensions(subject)?;
         path.push(subject);
-        let has_trusted_issuer = !is_self_issued(subject)
-            && authorities.iter().any(|issuer| has_signed(issuer, subject));
-        if authorities.contains(subject) && !has_trusted_issuer {
+        if authorities.contains(subject) && is_self_issued(subject) {
             return Ok(path);
         }
         let anchors = authorities.iter().filter(|issuer| is_anchor(issuer, depth));
@@ -414,6 +412,22 @@ mod tests {
             let same_name = create_certificate("root", None, |_| {});
             assert!(!is_accepted(&same_name, &chain, "db.invalid"));
         }
+    }
+
+    #[test]
+    fn listed_certificate_is_trusted_only_with_its_root() {
+        let root = create_certificate("root", None, |_| {});
+        let intermediate = create_certificate("middle", Some(&root), |_| {});
+        let leaf = create_certificate("db.invalid", Some(&intermediate), |_| {});
+        let chain = [&leaf, &intermediate, &root];
+        for listed in [&leaf, &intermediate] {
+            assert!(!is_accepted(listed, &chain, "db.invalid"));
+        }
+        assert!(is_accepted_by(
+            &[&intermediate, &root],
+            &[&leaf],
+            "db.invalid"
+        ));
     }
 
     #[test]
