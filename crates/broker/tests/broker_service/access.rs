@@ -63,6 +63,21 @@ async fn only_its_own_certificate_reports_as_a_node() {
 }
 
 #[tokio::test]
+async fn known_issue_consumer_with_the_id_of_a_page_server_reports_as_it() {
+    let (broker, create_transport) = start_tls_broker();
+    let mut request = create_publish_request(1001, TIMELINE, 10);
+    let reporter = Reporter {
+        role: NodeRole::PageServer,
+        ..create_reporter(1001)
+    };
+    request.reporter = Some(reporter.into());
+    for name in ["page-server-1001", "consumer-1001"] {
+        let mut stub = broker.create_stub(&create_transport(name.parse().unwrap()));
+        stub.publish(request.clone()).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn writer_reads_only_the_timelines_of_its_tenant() {
     check_restriction_to_tenant_2("writer-2").await;
 }

@@ -167,3 +167,11 @@ async fn rebooted_log_node_passes_the_rollout_probe_only_once_it_is_verified() {
     .await;
     assert!(has_metric("walbroker_log_node_unverified_replicas 0").await);
 }
+
+#[test]
+fn known_issue_pod_of_the_chart_mounts_the_keys_of_its_whole_role() {
+    let template = include_str!("../../../../deploy/helm/walbroker/templates/_pod.tpl");
+    // The volume has the Secret of each identity, and the mount has no `subPathExpr`.
+    assert!(template.contains("{{- range $identity := $identities }}\n          - secret:"));
+    assert!(template.contains("- {name: tls, mountPath: /etc/walbroker/tls}"));
+}
