@@ -57,16 +57,21 @@ impl GatewayTable {
             (gateway.is_silent.then_some(Cause::GatewaySilent))
                 .or((gateway.revoked_key_count < revoked_key_count)
                     .then_some(Cause::RevocationMissing))
+                .or((gateway.has_invalid_revocation_file).then_some(Cause::RevocationFileInvalid))
         };
-        [Cause::GatewaySilent, Cause::RevocationMissing]
-            .into_iter()
-            .filter_map(move |cause| {
-                let names = (gateways.iter())
-                    .filter(|gateway| find_cause(gateway) == Some(cause))
-                    .map(|gateway| format!("gateway {} at {}", gateway.id, gateway.address));
-                let names = Vec::from_iter(names);
-                (!names.is_empty()).then(|| Finding::new(cause, names.join(", ")))
-            })
+        [
+            Cause::GatewaySilent,
+            Cause::RevocationMissing,
+            Cause::RevocationFileInvalid,
+        ]
+        .into_iter()
+        .filter_map(move |cause| {
+            let names = (gateways.iter())
+                .filter(|gateway| find_cause(gateway) == Some(cause))
+                .map(|gateway| format!("gateway {} at {}", gateway.id, gateway.address));
+            let names = Vec::from_iter(names);
+            (!names.is_empty()).then(|| Finding::new(cause, names.join(", ")))
+        })
     }
 }
 

@@ -143,6 +143,12 @@ impl HealthService {
         health.add_findings(self.gateways.diagnose_gateways(cluster, revoked_key_count));
         let seconds = self.transport.get_certificate_seconds();
         health.add_findings(seconds.and_then(|it| diagnose_certificate(it, "the broker's")));
+        health.add_findings(self.transport.find_revocation_file_error().map(|error| {
+            Finding::new(
+                Cause::RevocationFileInvalid,
+                format!("the broker's: {error}"),
+            )
+        }));
         health
     }
 

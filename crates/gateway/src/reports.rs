@@ -30,6 +30,8 @@ pub(crate) async fn send_reports(
         report.timeline_count = metrics.open_timelines.get() as u64;
         report.certificate_seconds = transport.get_certificate_seconds();
         report.revoked_key_count = transport.get_revoked_key_count() as u64;
+        report.revocation_digest = transport.compute_revocation_digest();
+        report.has_invalid_revocation_file = transport.find_revocation_file_error().is_some();
         report.is_stopping = context.shutdown.is_cancelled();
         let mut client = GatewayRegistryClient::new(current.clone());
         // A connection to a machine that has lost power would hang for minutes.

@@ -153,6 +153,9 @@ define_causes! {
     RevocationMissing, "revocation_missing", Degraded,
     "a node still accepts a revoked key",
     "If this lasts, upgrade the node, or check that it reaches a broker or a log node.";
+    RevocationFileInvalid, "revocation_file_invalid", Degraded,
+    "a part of a revoked.txt does not apply, so a key that it lists may be accepted",
+    "Correct the file in that process's tls_directory. The process cannot restart with it.";
     NotReporting, "not_reporting", Unknown,
     "the node's health is unknown, because its report is missing",
     "If this lasts, check the node's broker setting and its route to the broker.";

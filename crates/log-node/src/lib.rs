@@ -19,6 +19,7 @@ mod segment_scrubber;
 mod settings;
 mod startup;
 mod store_recovery;
+mod stored_revocations;
 mod tasks;
 mod usage;
 
@@ -149,6 +150,9 @@ async fn run_incarnation(
             tracing::warn!(%error, "cannot record the format version of data_directory");
         }
         let (transport, catalog) = (context.transport.clone(), inputs.catalog.clone());
+        if inputs.has_empty_disk() {
+            stored_revocations::load_revocations(&transport, catalog.get_store()).await?;
+        }
         let address = registration.address.clone();
         let mut guard = StoreGuard::new(
             settings.fleet.id,
@@ -201,6 +205,11 @@ async fn run_incarnation(
     }));
     let garbage_collector = recovered.catalog.run_garbage_collector();
     let _garbage_task = AbortOnDropHandle::new(tokio::spawn(garbage_collector));
+    let _revocation_task =
+        AbortOnDropHandle::new(tokio::spawn(stored_revocations::synchronize_revocations(
+            context.transport.clone(),
+            recovered.catalog.get_store().clone(),
+        )));
     let cache_directory = startup::get_cache_directory(settings);
     let archive_copy = recovered
         .catalog

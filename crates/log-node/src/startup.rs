@@ -88,9 +88,13 @@ impl StartupInputs {
         let catalog = self.catalog.get_catalog();
         let is_replacing = (catalog.get_node(settings.fleet.id))
             .is_some_and(|spec| Some(spec.generation.0) == settings.fleet.replace_generation);
+        !is_replacing && self.has_empty_disk()
+    }
+
+    pub(crate) fn has_empty_disk(&self) -> bool {
         let is_empty =
             |disk: &DecodingDisk| disk.store.get_incarnation().generation == Generation(0);
-        !is_replacing && self.disk.as_ref().is_none_or(is_empty)
+        self.disk.as_ref().is_none_or(is_empty)
     }
 }
 

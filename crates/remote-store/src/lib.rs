@@ -64,6 +64,7 @@ cfg_if::cfg_if! {
         mod replica_summaries;
         mod request_errors;
         mod retry;
+        mod revocations;
         mod segment_blocks;
         mod segment_confirmation;
         mod segment_frames;

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use walbroker_catalog::{NodeSpec, NodeState};
 use walbroker_client::ClientSettings;
 use walbroker_core::{ClusterId, NodeId};
+use walbroker_proto::v1::GatewayReport;
 use walbroker_proto::{Identity, KeyHash, REVOCATION_FILE, Transport, format_error_chain};
 
 use crate::brokers::BrokerAddresses;
@@ -23,7 +24,7 @@ const MAX_PARALLEL_EXCHANGES: usize = 256;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// A PEM file with one or more certificates, or a TLS directory
+    /// A PEM file with one or more certificates, or a TLS directory, for its current key and all replaced ones
     #[arg(required = true, value_name = "CERTIFICATE")]
     paths: Vec<PathBuf>,
     /// Address of a broker, through which the command waits for the gateways
@@ -100,7 +101,7 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Tenants connect to gateways, which the catalog does not list. Each gets the keys from a node, and
-/// reports their number to the brokers. One whose own key `is_revoked` may be unable to report.
+/// reports their digest to the brokers. One whose own key `is_revoked` may be unable to report.
 async fn wait_for_gateways(
     transport: &Transport,
     brokers: &BrokerAddresses,
@@ -108,8 +109,12 @@ async fn wait_for_gateways(
     deadline: Instant,
     is_revoked: impl Fn(Identity) -> bool,
 ) -> anyhow::Result<()> {
-    let key_count = transport.get_revoked_key_count() as u64;
     loop {
+        // A gateway's digest also covers the keys that only it has passed to a broker so far.
+        let exchange = async |channel| transport.exchange_revocations(channel).await;
+        _ = brokers
+            .query_channels(transport, exchange, |()| false)
+            .await;
         let Ok(listing) = query_gateways(transport, brokers, cluster).await else {
             eprintln!(
                 "warning: no gateway has confirmed it, because no --broker answers: each accepts the keys for about 1 s more"
@@ -117,8 +122,7 @@ async fn wait_for_gateways(
             return Ok(());
         };
         let unconfirmed = listing.gateways.iter().filter(|report| {
-            report.revoked_key_count < key_count
-                && !is_revoked(Identity::Gateway(NodeId(report.id)))
+            !has_same_keys(transport, report) && !is_revoked(Identity::Gateway(NodeId(report.id)))
         });
         let mut unconfirmed =
             Vec::from_iter(unconfirmed.map(|report| {
@@ -137,6 +141,12 @@ async fn wait_for_gateways(
         );
         sleep(POLL_INTERVAL).await;
     }
+}
+
+fn has_same_keys(transport: &Transport, report: &GatewayReport) -> bool {
+    report.revoked_key_count == transport.get_revoked_key_count() as u64
+        && (report.revocation_digest.is_empty()
+            || report.revocation_digest == transport.compute_revocation_digest())
 }
 
 async fn send_revocations(transport: &Transport, spec: &NodeSpec) -> Result<(), String> {

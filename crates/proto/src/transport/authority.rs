@@ -10,13 +10,14 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
-use x509_parser::pem::parse_x509_pem;
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
+use x509_parser::parse_x509_certificate;
 
 use super::Identity;
-use super::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
+use super::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, REPLACED_CERTIFICATE_FILE};
 
 const AUTHORITY_DIRECTORY: &str = "authority";
-const REPLACED_CERTIFICATE_FILE: &str = "replaced-cert.pem";
 const AUTHORITY_VALIDITY: Duration = Duration::from_hours(20 * 366 * 24);
 
 /// Certificates are backdated by this much, for machines whose clocks are behind.
@@ -102,10 +103,10 @@ impl CertificateAuthority {
         let files = KeyDirectory(self.directory.join(identity.to_string()));
         let verify_signature = || {
             let content = files.read_file(CERTIFICATE_FILE).ok()?;
-            let (_, certificate) = parse_x509_pem(content.as_bytes()).ok()?;
-            let (_, authority) = parse_x509_pem(self.certificate.as_bytes()).ok()?;
-            let (certificate, authority) =
-                (certificate.parse_x509().ok()?, authority.parse_x509().ok()?);
+            let certificate = decode_certificates(&content).next()?;
+            let authority = decode_certificates(&self.certificate).next()?;
+            let (_, certificate) = parse_x509_certificate(&certificate).ok()?;
+            let (_, authority) = parse_x509_certificate(&authority).ok()?;
             (certificate.verify_signature(Some(authority.public_key()))).ok()
         };
         verify_signature().is_some()
@@ -172,16 +173,23 @@ impl CertificateAuthority {
         };
         let certificate = files.check_result(parameters.signed_by(&key, &self.issuer))?;
         // During a rotation, the file lists a second authority.
-        if !files.contains(AUTHORITY_FILE)
-            || !files
-                .read_file(AUTHORITY_FILE)?
-                .contains(self.certificate.trim())
+        if !files.contains(AUTHORITY_FILE) || !self.is_listed_in(&files.read_file(AUTHORITY_FILE)?)
         {
             files.write_file(AUTHORITY_FILE, &self.certificate)?;
         }
         files.write_file(CERTIFICATE_FILE, &certificate.pem())?;
         Ok(files.0)
     }
+
+    fn is_listed_in(&self, pem: &str) -> bool {
+        let own_certificate = decode_certificates(&self.certificate).next();
+        own_certificate.is_some_and(|own| decode_certificates(pem).any(|listed| listed == own))
+    }
+}
+
+/// Uses the parser of the processes, which accepts any line ending and line length.
+fn decode_certificates(pem: &str) -> impl Iterator<Item = CertificateDer<'static>> {
+    CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok)
 }
 
 fn build_parameters(common_name: &str, validity: Duration) -> CertificateParams {
@@ -251,5 +259,32 @@ impl KeyDirectory {
             directory: self.0.clone(),
             source,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn renewal_keeps_the_second_authority_and_the_key_with_any_line_ending() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [old, new] = (directories.each_ref())
+            .map(|directory| CertificateAuthority::open(directory.path()).unwrap());
+        let renew_certificate = || {
+            let result = new.issue_certificate(Identity::Admin, Duration::from_hours(1));
+            KeyDirectory(result.unwrap())
+        };
+        let files = renew_certificate();
+        let key = files.read_file(KEY_FILE).unwrap();
+        for end in ["\r\n", "\r"] {
+            let authorities = (old.certificate.clone() + &new.certificate).replace('\n', end);
+            files.write_file(AUTHORITY_FILE, &authorities).unwrap();
+            let certificate = files.read_file(CERTIFICATE_FILE).unwrap();
+            (files.write_file(CERTIFICATE_FILE, &certificate.replace('\n', end))).unwrap();
+            renew_certificate();
+            assert_eq!(files.read_file(AUTHORITY_FILE).unwrap(), authorities);
+            assert!(files.read_file(KEY_FILE).unwrap() == key, "{end:?}");
+        }
     }
 }

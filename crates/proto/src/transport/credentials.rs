@@ -17,6 +17,7 @@ use super::{Identity, REVOCATION_FILE, TransportError};
 pub(super) const AUTHORITY_FILE: &str = "ca.pem";
 pub(super) const CERTIFICATE_FILE: &str = "cert.pem";
 pub(super) const KEY_FILE: &str = "key.pem";
+pub(super) const REPLACED_CERTIFICATE_FILE: &str = "replaced-cert.pem";
 
 /// A handshake accepts a certificate throughout its last second.
 #[cfg(feature = "server")]

@@ -118,7 +118,7 @@ pub enum TransportError {
         "clients would reject cert.pem in tls_directory: it must be valid now and be issued by ca.pem"
     )]
     InvalidCertificate(#[source] rustls::Error),
-    #[error("line {line_number} of {} is not a key's hash: expected 64 hexadecimal digits", path.display())]
+    #[error("line {line_number} of {} is invalid: expected one key's hash of 64 hexadecimal digits, and no hash that is joined to a comment", path.display())]
     InvalidRevocation { path: PathBuf, line_number: usize },
     #[error("at most {} keys can be revoked", revocation_list::MAX_KEY_COUNT)]
     TooManyRevocations,

@@ -28,6 +28,21 @@ impl Transport {
         self.revocations.get_key_count()
     }
 
+    /// Returns the keys that this process refuses.
+    pub fn list_revoked_keys(&self) -> Vec<KeyHash> {
+        self.revocations.list_keys()
+    }
+
+    /// Returns a value that is equal for two processes if they refuse the same keys.
+    pub fn compute_revocation_digest(&self) -> Bytes {
+        Bytes::from_owner(self.revocations.compute_digest())
+    }
+
+    /// Returns why a part of the TLS directory's list does not apply, while this process serves.
+    pub fn find_revocation_file_error(&self) -> Option<String> {
+        self.revocations.file_error.lock().clone()
+    }
+
     /// Loads the keys that an earlier process has saved in `directory`, and saves further ones there.
     pub fn keep_revocations_in(&self, directory: &Path) {
         let path = directory.join(REVOCATION_FILE);
@@ -35,7 +50,7 @@ impl Transport {
         if let Err(error) = self.revocations.load_file(&path) {
             tracing::warn!(
                 error = format_error_chain(&error),
-                "ignoring the saved revocations"
+                "ignoring a part of the saved revocations"
             );
         }
         *self.saved_revocations.lock() = Some((path, self.get_revoked_key_count()));
@@ -60,16 +75,16 @@ impl Transport {
         let Some(credentials) = &self.credentials else {
             return std::future::pending().await;
         };
-        let mut last_error = None;
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
             let path = credentials.get_revocation_path();
             let result = self.revocations.load_file(&path);
             let error = result.err().map(|error| format_error_chain(&error));
-            if error.is_some() && error != last_error {
+            let mut last_error = self.revocations.file_error.lock();
+            if error.is_some() && error != *last_error {
                 tracing::error!(error, "cannot reload the revoked keys");
             }
-            last_error = error;
+            *last_error = error;
         }
     }
 
@@ -93,7 +108,12 @@ impl Transport {
             .map(|key| key[..].try_into().map(KeyHash));
         let keys = (keys.collect::<Result<Vec<_>, _>>())
             .map_err(|_| Status::invalid_argument("each of keys must have 32 bytes"))?;
-        (self.revoke_keys(&keys)).map_err(|error| Status::resource_exhausted(error.to_string()))?;
+        self.revoke_and_save_keys(&keys).await
+    }
+
+    /// Like [`Self::revoke_keys`], but a log node also has them on its disk afterwards.
+    pub async fn revoke_and_save_keys(&self, keys: &[KeyHash]) -> Result<(), Status> {
+        (self.revoke_keys(keys)).map_err(|error| Status::resource_exhausted(error.to_string()))?;
         if keys.is_empty() {
             return Ok(());
         }

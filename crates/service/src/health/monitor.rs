@@ -203,6 +203,9 @@ impl HealthMonitor {
         facts.certificate_seconds = self.transport.get_certificate_seconds();
         facts.store_failure = store.find_failure();
         (facts.conditions).extend(self.health.conditions.borrow().clone());
+        if let Some(error) = self.transport.find_revocation_file_error() {
+            (facts.conditions).push((Cause::RevocationFileInvalid, error));
+        }
         let follower = self.catalog.find_follower();
         if let Some(version) = follower.and_then(|it| it.get_health().overdue_version) {
             (facts.conditions).push((Cause::CatalogUnverified, format!("version {version}")));

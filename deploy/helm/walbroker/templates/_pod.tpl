@@ -125,6 +125,11 @@ spec:
                 {{- range list "ca.pem" "cert.pem" "key.pem" }}
                 - {key: {{ . }}, path: {{ $identity }}/{{ . }}}
                 {{- end }}
+          - secret:
+              name: {{ $release.Name }}-tls-{{ $identity }}
+              optional: true
+              items:
+                - {key: revoked.txt, path: {{ $identity }}/revoked.txt}
           {{- end }}
     {{- if eq .role "log-node" }}
     # It outlives the container, but neither the pod nor the machine, so it never vouches for an old disk.

@@ -113,7 +113,7 @@ fn corrupt_byte(path: &Path, offset: u64) {
 }
 
 /// Restarts the cluster on empty disks, as the manual describes.
-async fn replace_all_disks(cluster: &mut TestCluster) {
+pub(crate) async fn replace_all_disks(cluster: &mut TestCluster) {
     // A broker would remember the commit.
     for node in cluster.iter_nodes_mut() {
         node.kill_process().unwrap();

@@ -9,7 +9,8 @@ use tonic_health::pb::health_client::HealthClient;
 use walbroker_client::{Client, ClientSettings};
 use walbroker_harness::faults::ProcessFaults;
 use walbroker_harness::store_service::{FaultRule, StoreFault, StoreService, StoreServiceSettings};
-use walbroker_proto::v1::{SubscribeRequest, SubscribeResponse};
+use walbroker_proto::v1::gateway_registry_client::GatewayRegistryClient;
+use walbroker_proto::v1::{GatewayReport, SubscribeRequest, SubscribeResponse};
 use walbroker_proto::{CertificateAuthority, KeyHash, REVOCATION_FILE, TransportSettings};
 
 use super::*;
@@ -75,6 +76,23 @@ async fn wait_for_refusals(cluster: &TestCluster, identity: Identity) {
         })
         .await;
     }
+}
+
+/// Returns the TLS directory of `WRITER`, and a transport that keeps the present key, with its files.
+fn copy_writer_key(cluster: &TestCluster) -> (PathBuf, Transport, tempfile::TempDir) {
+    let settings = cluster.create_transport_settings(WRITER).unwrap();
+    let (directory, copy) = (
+        settings.tls_directory.unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    for name in ["ca.pem", "cert.pem", "key.pem"] {
+        std::fs::copy(directory.join(name), copy.path().join(name)).unwrap();
+    }
+    let settings = TransportSettings {
+        tls_directory: Some(copy.path().to_owned()),
+        ..TransportSettings::default()
+    };
+    (directory, Transport::new(&settings).unwrap(), copy)
 }
 
 /// A timeline, with an administrator's writer at gateway 2 and a tenant's subscription at gateway 1.
@@ -170,20 +188,7 @@ async fn revoked_tenant_loses_its_sessions_without_the_store_and_stays_refused_a
 #[tokio::test]
 async fn gateways_refuse_the_key_of_an_earlier_rekey_once_the_command_returns() {
     let cluster = start_cluster().await;
-    let directory = cluster
-        .create_transport_settings(WRITER)
-        .unwrap()
-        .tls_directory
-        .unwrap();
-    let copy = tempfile::tempdir().unwrap();
-    for name in ["ca.pem", "cert.pem", "key.pem"] {
-        std::fs::copy(directory.join(name), copy.path().join(name)).unwrap();
-    }
-    let settings = TransportSettings {
-        tls_directory: Some(copy.path().to_owned()),
-        ..TransportSettings::default()
-    };
-    let leaked = Transport::new(&settings).unwrap();
+    let (directory, leaked, _copy) = copy_writer_key(&cluster);
     for _ in 0..2 {
         replace_key(&cluster, &format!("--writers={TENANT}")).await;
     }
@@ -288,4 +293,92 @@ async fn list_in_one_tls_directory_reaches_every_node_but_a_tenant_revokes_nothi
     std::fs::write(path, format!("{key} # leaked\r\n")).unwrap();
     wait_for_refusals(&cluster, WRITER).await;
     create_timeline(&cluster).await;
+}
+
+#[tokio::test]
+async fn revocation_of_a_directory_covers_its_replaced_keys() {
+    let cluster = start_cluster().await;
+    let (directory, leaked, _copy) = copy_writer_key(&cluster);
+    replace_key(&cluster, &format!("--writers={TENANT}")).await;
+    revoke_certificate(&cluster, directory).await;
+    let current = Transport::new(&get_transport_settings(&cluster, WRITER)).unwrap();
+    for transport in [leaked, current] {
+        assert!(is_refused(&cluster, &transport, NodeName::Gateway(NodeId(1))).await);
+    }
+}
+
+#[tokio::test]
+async fn invalid_list_is_a_finding_of_each_role_and_its_valid_lines_apply() {
+    let cluster = start_cluster().await;
+    let (directory, ..) = copy_writer_key(&cluster);
+    let (key, _) = KeyHash::read_certificate(&directory).unwrap();
+    let paths = ["broker", "log-node-1", "gateway-1"]
+        .map(|name| get_tls_directory(&cluster, name).join(REVOCATION_FILE));
+    let count_findings = async || {
+        let command = cluster.build_command(&["status", "--json"]);
+        let output = crate::support::collect_output(command, b"").await;
+        let text = String::from_utf8(output.stdout).unwrap();
+        let is_found = text.contains("revocation_file_invalid");
+        let details = [
+            "the broker's: line 2",
+            "log-node-1/revoked.txt",
+            "gateway 1 at",
+        ];
+        (details.iter().filter(|it| is_found && text.contains(*it))).count()
+    };
+    for path in &paths {
+        std::fs::write(path, format!("{key}\n3 nodes have confirmed\n")).unwrap();
+    }
+    wait_for_refusals(&cluster, WRITER).await;
+    wait_until("status names each file", async || {
+        count_findings().await == 3
+    })
+    .await;
+    for path in &paths {
+        std::fs::remove_file(path).unwrap();
+    }
+    wait_until("the findings end", async || count_findings().await == 0).await;
+}
+
+#[tokio::test]
+async fn gateway_with_as_many_other_keys_has_not_confirmed_a_revocation() {
+    let cluster = start_cluster().await;
+    let (directory, ..) = copy_writer_key(&cluster);
+    let catalog = (cluster.connect_client().await.get_catalog_client()).get_catalog();
+    let report = GatewayReport {
+        cluster: catalog.get_cluster_id().to_string(),
+        id: 3,
+        revoked_key_count: 1,
+        revocation_digest: vec![1; 32].into(),
+        ..GatewayReport::default()
+    };
+    let settings = cluster.create_transport_settings(Identity::Gateway(NodeId(3)));
+    let gateway = Transport::new(&settings.unwrap()).unwrap();
+    for address in cluster.get_broker_addresses() {
+        let channel = gateway.create_lazy_channel(&address, Identity::Broker);
+        let mut registry = GatewayRegistryClient::new(channel.unwrap());
+        registry.report_gateway(report.clone()).await.unwrap();
+    }
+    expect_failure(build_revocation(&cluster, directory), "gateway 3 at").await;
+}
+
+#[tokio::test]
+async fn revocation_outlasts_the_loss_of_every_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
+    let mut cluster = TestCluster::start(|settings| {
+        (settings.use_tls, settings.page_server_count) = (true, 0);
+        settings.store = Some(store.get_store_settings("cluster"));
+    })
+    .await;
+    let (tls_directory, leaked, _copy) = copy_writer_key(&cluster);
+    revoke_certificate(&cluster, tls_directory).await;
+    wait_until("the store has the key", async || {
+        !store.list_objects("revocations/").is_empty()
+    })
+    .await;
+    crate::storage_faults::replace_all_disks(&mut cluster).await;
+    for node in (1..=3).map(|id| NodeName::LogNode(NodeId(id))) {
+        assert!(is_refused(&cluster, &leaked, node).await, "{node}");
+    }
 }
