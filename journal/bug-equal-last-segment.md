@@ -9,6 +9,8 @@
 **Fix.** Both compare from the segment in which the last transaction ends. If the server has removed that, they compare all that it has, which must include a checkpoint. A database
 that is started on a new disk after idle restarts has no other evidence. Comparing the whole last segment, as `ingest` did, was not enough: the test's two servers have two equal segments.
 
+**Wrong guess.** The first test wrote logical messages, and passed without the fix: those records differed between the two servers. Insertions of an open transaction do not.
+
 **Cost.** A server without a usable slot is refused if its remaining WAL below the log's end has neither record.
 
 **Tests.** `postgres::ownership::init_refuses_a_diverged_server_whose_last_segment_is_equal` and `gateways_refuse_a_diverged_server_whose_slot_proves_nothing`.

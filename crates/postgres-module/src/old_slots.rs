@@ -4,7 +4,7 @@
 //! that timeline's primary again, or supply its WAL to a failover.
 
 use std::ffi::{CStr, CString, c_int};
-use std::fs;
+use std::{fs, io};
 
 use crate::ffi::{self, BackgroundWorker, report_message};
 
@@ -93,7 +93,7 @@ unsafe extern "C" fn drop_old_slots(_argument: usize) {
 
 /// Returns the PostgreSQL timeline and the name of the oldest slot that ingestion has used.
 fn find_oldest_slot() -> Option<(u32, [u8; 64])> {
-    let slot = list_slots().into_iter().next()?;
+    let slot = list_slots().ok()?.into_iter().next()?;
     let name = pad_text(&CString::new(slot.name).ok()?)?;
     Some((slot.postgres_timeline, name))
 }
@@ -108,9 +108,9 @@ pub(crate) struct IngestionSlot {
 
 /// Returns the slots that ingestion has used, oldest first. The slot of a failover is not among them,
 /// because a repetition can need it on a later timeline.
-pub(crate) fn list_slots() -> Vec<IngestionSlot> {
-    let parse_entry = |entry: std::io::Result<fs::DirEntry>| {
-        let name = entry.ok()?.file_name().into_string().ok()?;
+pub(crate) fn list_slots() -> io::Result<Vec<IngestionSlot>> {
+    let parse_entry = |entry: fs::DirEntry| {
+        let name = entry.file_name().into_string().ok()?;
         let suffix = name.strip_prefix("walbroker_")?;
         let timeline = suffix.strip_prefix("replacement_").unwrap_or(suffix);
         let id = u128::from_str_radix(timeline, 16)
@@ -122,8 +122,8 @@ pub(crate) fn list_slots() -> Vec<IngestionSlot> {
             name,
         })
     };
-    let entries = fs::read_dir("pg_replslot").into_iter().flatten();
-    let mut slots = Vec::from_iter(entries.filter_map(parse_entry));
+    let entries = fs::read_dir("pg_replslot")?.collect::<io::Result<Vec<_>>>()?;
+    let mut slots = Vec::from_iter(entries.into_iter().filter_map(parse_entry));
     slots.sort();
-    slots
+    Ok(slots)
 }

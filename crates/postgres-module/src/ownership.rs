@@ -20,7 +20,7 @@ thread_local! {
 
 /// Returns the ids of the timelines whose slots the server has, or else had last, with commas between them.
 pub(crate) fn format_timelines() -> String {
-    let slots = list_slots();
+    let slots = list_slots().unwrap_or_default();
     let mut ids = Vec::from_iter(slots.iter().map(|slot| &*slot.timeline));
     ids.dedup();
     match ids[..] {

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crate::ffi::{self, List, Pointer, report_message};
 use crate::first_commit::wait_for_walbroker;
-use crate::old_slots::list_slots;
+use crate::old_slots::{IngestionSlot, list_slots};
 use crate::promotion::read_control_field;
 use crate::shared_state::get_shared_state;
 
@@ -36,7 +36,7 @@ unsafe extern "C" fn handle_start() {
         unsafe { hook() };
     }
     let checkpoint_lsn = read_control_field(ffi::CONTROL_CHECKPOINT_OFFSET).map(u64::from_ne_bytes);
-    let lsn = checkpoint_lsn.filter(|_| !list_slots().is_empty());
+    let lsn = checkpoint_lsn.filter(|_| !has_only_slots_before(0));
     (get_shared_state().unconfirmed_checkpoint_lsn).store(lsn.unwrap_or(0), SeqCst);
 }
 
@@ -92,6 +92,12 @@ unsafe fn is_start_confirmed() -> bool {
         let confirmed_lsn = (&raw const (*ffi::WalSndCtl).confirmed_flush_lsn).read_volatile();
         checkpoint_lsn == 0
             || confirmed_lsn >= checkpoint_lsn.max(replay_lsn)
-            || (list_slots().iter()).all(|slot| slot.postgres_timeline < replay_timeline)
+            || has_only_slots_before(replay_timeline)
     }
+}
+
+/// Returns false after an error.
+fn has_only_slots_before(postgres_timeline: u32) -> bool {
+    let is_earlier = |slot: &IngestionSlot| slot.postgres_timeline < postgres_timeline;
+    list_slots().is_ok_and(|slots| slots.iter().all(is_earlier))
 }

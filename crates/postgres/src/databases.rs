@@ -1,6 +1,7 @@
 //! Named databases: finding, creating and moving their catalog entries.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::str::FromStr;
 
 use walbroker_catalog::{
@@ -125,6 +126,25 @@ pub(crate) fn plan_database_move(
         timeline,
         server: database.server.as_ref().map(move_server),
     }))
+}
+
+/// Fails if a failover to `server` would move the gateways of a remote primary to their own machines.
+pub(crate) fn check_database_move(
+    catalog: &Catalog,
+    timeline: TimelineId,
+    server: &PrimarySettings,
+) -> Result<(), PostgresError> {
+    let is_local = |host: &str| {
+        let is_loopback = host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        is_loopback || host == "localhost" || host.starts_with('/')
+    };
+    let previous = (catalog.find_database(timeline)).and_then(|database| database.server.as_ref());
+    if previous.is_some_and(|previous| !is_local(&previous.host)) && is_local(&server.pg_host) {
+        return Err(PostgresError::UnfitStandby(
+            "the gateways will connect to --pg-host, so it must not be a loopback address or a socket directory",
+        ));
+    }
+    Ok(())
 }
 
 /// Returns the pool of the database `name`, or the default if it is new or has no gateways.

@@ -12,6 +12,7 @@ use walbroker_proto::Identity;
 use crate::ancestry::Ancestry;
 use crate::connection::Connection;
 use crate::conninfo::is_gateway_conninfo;
+use crate::databases::check_database_move;
 use crate::lineage::{Lineage, require_newest};
 use crate::link_owner::plan_tombstone;
 use crate::names::{SlotName, parse_lsn};
@@ -143,6 +144,7 @@ async fn seal_and_promote(
     timeout: Duration,
 ) -> Result<(), PostgresError> {
     let standby = slots.settings;
+    check_database_move(&client.get_catalog_client().get_catalog(), spec.id, standby)?;
     check_wal_senders(standby).await?;
     check_standby(client, standby, session, spec, timeout).await?;
     // Only replay shows that restore_command works.

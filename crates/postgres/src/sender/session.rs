@@ -55,7 +55,13 @@ impl<'a> Session<'a> {
     ) -> Result<(), PostgresError> {
         let lookup = async {
             let timeline = database.find_timeline(self.client).await?;
-            self.lineage.load_member(self.client, timeline).await
+            self.lineage.load_member(self.client, timeline).await?;
+            // A deleted timeline still names its lineage.
+            let catalog = self.client.get_catalog_client().get_catalog();
+            if catalog.is_deleted(timeline) {
+                self.lineage.load_later(self.client, timeline).await?;
+            }
+            Ok(self.lineage.iter_specs().next().copied())
         };
         match lookup.await {
             Ok(Some(spec)) if spec.is_postgres() && identity.can_see_tenant(spec.tenant) => {
@@ -70,7 +76,11 @@ impl<'a> Session<'a> {
             Err(error) => return Err(error.into()),
         }
         tracing::info!(%identity, %database, "a replication client has connected");
-        refresh_lineage(self.client, &mut self.lineage).await
+        refresh_lineage(self.client, &mut self.lineage).await?;
+        // libpq tries its next host only after an error in the login.
+        let newest = self.lineage.get_newest().id;
+        self.client.get_reader().get_commit_lsn(newest).await?;
+        Ok(())
     }
 
     pub(super) async fn run_commands(&mut self) -> Result<(), PostgresError> {

@@ -132,7 +132,7 @@ impl<'a> WalStream<'a> {
         Ok(())
     }
 
-    /// Waits through outages, and through a failover until its successor is linked.
+    /// Waits through outages of the store, and through a failover until its successor is linked.
     pub(super) async fn next_item(&mut self) -> Result<StreamItem, PostgresError> {
         let mut backoff = SUCCESSOR_BACKOFF;
         loop {
@@ -276,6 +276,8 @@ impl Cursor {
                 }) => {
                     return Err(build_removal_error(lineage, timeline, lsn));
                 }
+                // Another gateway may reach a quorum, and keepalives would hold the client here.
+                Err(error @ ClientError::NoQuorum { .. }) => return Err(error.into()),
                 Err(error) if error.is_transient() => {
                     tracing::warn!(%timeline, %error, "a replication client waits");
                     tokio::time::sleep(RETRY_DELAY).await;

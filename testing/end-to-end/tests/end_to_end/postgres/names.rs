@@ -223,3 +223,19 @@ async fn failover_keeps_the_role_of_the_gateways() {
     assert_eq!(entry["server"]["user"], "replicator");
     insert_rows(&standby, 1).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_local_address_in_place_of_a_remote_one() {
+    let mut host = Host::start().await;
+    let primary = host.create_database("shop").await;
+    // The resolver expands this to 127.0.0.1, but it is no literal address, and so counts as remote.
+    let arguments = ["init", "--name=shop", "--pg-host=127.1"];
+    let mut command = host.build_server_command(&primary, &arguments);
+    read_output(&mut command).await.unwrap();
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    let command = host.build_server_command(&standby, &["failover", "shop"]);
+    expect_failure(command, "must not be a loopback address").await;
+    insert_rows(&primary, 1).await;
+}

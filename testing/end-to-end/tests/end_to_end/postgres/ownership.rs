@@ -3,7 +3,7 @@
 use std::fs;
 
 use walbroker_harness::postgres::{LocalPostgres, PASSWORD, read_output};
-use walbroker_local_cluster::Signal;
+use walbroker_local_cluster::{ChildProcess, Signal};
 
 use super::fixture::*;
 use super::host::*;
@@ -127,32 +127,36 @@ async fn backup_of_another_copy_of_the_template_is_refused_everywhere() {
     insert_rows(&shop, 1).await;
 }
 
-/// Writes `payload` without a timestamp, and ends its segment.
-async fn write_segment(server: &LocalPostgres, payload: &str) {
-    let sql = format!("SELECT pg_logical_emit_message(false, '', '{payload}'), pg_switch_wal()");
-    server.run_query(&sql).await.unwrap();
-}
-
-/// Returns a copy of the stopped primary of `shop`, whose WAL differs only before the log's last segment.
+/// Returns a copy of the stopped primary of `shop`, without a slot. Its WAL differs only before the log's
+/// last segment.
 async fn start_diverged_copy(host: &mut Host) -> LocalPostgres {
-    // The background writer would add records at times of its own.
-    let settings = "bgwriter_delay = '10s'\nwal_keep_size = '64MB'";
-    host.template.append_settings(settings).unwrap();
+    let setting = "wal_keep_size = '64MB'";
+    host.template.append_settings(setting).unwrap();
     let mut primary = host.create_database("shop").await;
     primary.stop_server(Signal::INT).await.unwrap();
-    let port = host.allocate_port();
-    let mut copy = primary.create_copy("copy", port).await.unwrap();
-    for (server, payload) in [(&mut primary, "original"), (&mut copy, "restored")] {
-        server.start_server().await.unwrap();
-        for payload in [payload, "equal", "equal"] {
-            write_segment(server, payload).await;
-        }
-    }
-    let condition = "flush_lsn = pg_current_wal_flush_lsn() FROM pg_stat_replication";
+    let copy = start_copy(host, &primary, "copy").await;
+    drop_slot(&copy, &list_slots(&copy).await).await;
+    // No transaction ends in these segments, so they have no timestamp.
+    let format_writes = |first_id: u32| {
+        let format_write =
+            |id| format!("INSERT INTO transfers VALUES ({id}); SELECT pg_switch_wal();");
+        [first_id, 0, 0].map(format_write).concat()
+    };
+    let sql = format!("BEGIN; {0} {0} ROLLBACK", format_writes(1));
+    copy.run_query(&sql).await.unwrap();
+
+    primary.start_server().await.unwrap();
+    let mut command = primary.build_command("psql");
+    command.arg(format!(
+        "--command={} SELECT pg_sleep(600)",
+        format_writes(2)
+    ));
+    let log_path = host.cluster.get_directory().join("psql.log");
+    let _client = ChildProcess::spawn(command, &log_path).unwrap();
+    let condition = "flush_lsn = pg_current_wal_flush_lsn() FROM pg_stat_replication \
+        WHERE EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')";
     primary.wait_for_condition(condition).await.unwrap();
     primary.stop_server(Signal::QUIT).await.unwrap();
-    write_segment(&copy, "later").await;
-    drop_slot(&copy, &list_slots(&copy).await).await;
     copy
 }
 

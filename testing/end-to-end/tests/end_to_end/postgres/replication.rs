@@ -498,3 +498,51 @@ async fn gateway_refuses_other_tenants_and_malformed_requests() {
     }
     host.cluster.check_processes().unwrap();
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn gateway_without_a_quorum_sends_its_clients_to_the_next() {
+    let mut host = Host::start().await;
+    let primary = host.create_database("shop").await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    insert_rows(&primary, 1).await;
+    wait_for_rows(&mut standby, 1).await;
+    for id in [1, 2] {
+        let node = host.cluster.get_node_mut(get_log_node(id));
+        node.kill_process().unwrap();
+    }
+
+    let conninfo = (host.gateways).format_conninfo(&host.cluster, &primary, "shop", READER);
+    let mut command = primary.build_command("psql");
+    command.arg(conninfo.unwrap() + " replication=true connect_timeout=0");
+    let error = read_output(&mut command).await.unwrap_err().to_string();
+    assert_eq!(
+        error.matches("no quorum for timeline").count(),
+        2,
+        "{error}"
+    );
+    wait_for_log_message(&standby, "no quorum for timeline").await;
+
+    host.cluster.start_nodes().await.unwrap();
+    insert_rows(&primary, 1).await;
+    wait_for_rows(&mut standby, 2).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn discarded_timeline_still_names_its_database() {
+    let mut host = Host::start().await;
+    let primary = host.create_database("shop").await;
+    let timeline = host.run_init(&primary, "shop").await;
+    let mut promoted = host.create_backup(&primary, "promoted").await;
+    host.start_standby(&mut promoted, "shop").await;
+    host.run_failover(&promoted, "shop").await;
+    insert_rows(&promoted, 1).await;
+    let deletion = ["timeline", "delete", &timeline, "--discard-predecessor"];
+    host.cluster.run_command(&deletion).await;
+    let mut standby = host.create_backup(&promoted, "standby").await;
+    host.start_standby(&mut standby, &timeline).await;
+    insert_rows(&promoted, 1).await;
+    wait_for_rows(&mut standby, 2).await;
+}
