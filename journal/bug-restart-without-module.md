@@ -15,3 +15,4 @@ promoted and rewound servers, and roles that may not run `ALTER SYSTEM`. Refusin
 any commit if the same restart also clears the setting. Ingestion refuses that server, so the database is `absent` within seconds.
 
 **Test.** `postgres::module::commit_waits_after_a_restart_has_dropped_the_module`.
+`known_issue_local_commit_succeeds_after_a_restart_has_dropped_the_module` shows what remains.

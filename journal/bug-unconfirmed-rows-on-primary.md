@@ -26,3 +26,4 @@ transaction has two more system calls, and each statement on a table one.
 **What remains.** Roles, the list of databases, the errors of statements about missing or existing objects, and logical decoding on the primary can still reflect such a transaction.
 
 **Tests.** `postgres::module::terminated_commit_stays_invisible_until_a_quorum_has_it` and `restarted_primary_shows_no_transaction_until_a_quorum_has_it`.
+`known_issue_restarted_primary_shows_an_unconfirmed_role` shows what remains.
