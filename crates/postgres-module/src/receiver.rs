@@ -70,11 +70,15 @@ unsafe extern "C" fn connect_to_server(
         {
             (conninfo, timeout) = (login.0 as usize, login.1);
         }
-        call_with_timeout(
-            CONNECT_INDEX,
-            [conninfo, second, third, fourth, fifth, sixth],
-            timeout,
-        )
+        let arguments = [conninfo, second, third, fourth, fifth, sixth];
+        let connection = call_with_timeout(CONNECT_INDEX, arguments, timeout);
+        // libpq tries no other host after a failed TLS handshake, or after most refusals.
+        if connection == 0 && is_gateway_receiver() {
+            get_shared_state()
+                .is_gateway_call_pending
+                .store(true, Relaxed);
+        }
+        connection
     }
 }
 

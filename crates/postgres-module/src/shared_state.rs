@@ -16,7 +16,7 @@ pub(crate) struct SharedState {
     pub(crate) unconfirmed_checkpoint_lsn: AtomicU64,
     /// Whether a shutdown has ended the wait of a commit.
     pub(crate) is_stopping: AtomicBool,
-    /// Whether a WAL receiver awaits a gateway's answer, or has exited without it.
+    /// Whether a WAL receiver awaits a gateway's answer, or has exited without it or without a login.
     pub(crate) is_gateway_call_pending: AtomicBool,
     /// How far the WAL receiver rotates the hosts of `primary_conninfo`.
     pub(crate) skipped_host_count: AtomicUsize,

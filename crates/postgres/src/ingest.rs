@@ -278,7 +278,12 @@ impl Ingester {
         }
         server.comparison_unit_bytes = self.comparison_unit_bytes;
         if self.writer.is_none() {
-            check_requirements(&mut server.connection, &self.primary).await?;
+            match check_requirements(&mut server.connection, &self.primary).await {
+                // The module refuses each such commit, and other sessions can override the default.
+                Err(PostgresError::AsynchronousCommit(_))
+                    if !self.primary.pg_allow_missing_module => {}
+                result => result?,
+            }
         } else {
             // Commits wait while a restart has removed the module. Its settings need no other check.
             require_module(&mut server.connection, &self.primary).await?;

@@ -410,7 +410,6 @@ async fn reads_and_maintenance_need_no_ingest() {
     read_output(command.args(["--single", "postgres"]).stdin(input))
         .await
         .unwrap();
-    primary.append_settings("synchronous_commit = on").unwrap();
     primary.start_server().await.unwrap();
     fixture.restart_ingest();
     assert_eq!(count_rows(&fixture.primary).await, "1001");

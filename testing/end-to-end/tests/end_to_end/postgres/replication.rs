@@ -546,3 +546,16 @@ async fn discarded_timeline_still_names_its_database() {
     insert_rows(&promoted, 1).await;
     wait_for_rows(&mut standby, 2).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_leaves_a_first_host_that_refuses_its_login() {
+    let mut host = Host::start_with(|settings| settings.use_tls = false).await;
+    let primary = host.create_database("shop").await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    // The primary has no such role.
+    host.gateways.replication_addresses[0].set_port(primary.port);
+    host.start_standby(&mut standby, "shop").await;
+    insert_rows(&primary, 1).await;
+    wait_for_rows(&mut standby, 1).await;
+}

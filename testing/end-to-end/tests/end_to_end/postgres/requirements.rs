@@ -175,3 +175,14 @@ async fn standby_without_the_module_stops_once_its_configuration_would_stream() 
     let lock_path = standby.data_directory.join("postmaster.pid");
     wait_until("the standby has stopped", async || !lock_path.exists()).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn asynchronous_default_stops_no_ingestion_of_a_server_with_the_module() {
+    let mut fixture = Fixture::start().await;
+    fixture.ingest.kill_process().unwrap();
+    reload_settings(&mut fixture.primary, "synchronous_commit = off").await;
+    fixture.restart_ingest();
+    let sql = "SET synchronous_commit = on; INSERT INTO transfers DEFAULT VALUES";
+    fixture.primary.run_query(sql).await.unwrap();
+}
