@@ -31,16 +31,26 @@ pub const DEFERRED_PART_INTERVAL: Duration = Duration::from_millis(500);
 /// A checkpoint that is pending for this long lacks the threads, the buffers or the link that merges use.
 const SLOW_CHECKPOINT_DURATION: Duration = Duration::from_secs(2);
 
+/// It is long enough for a slow checkpoint to show and reach the peers.
+const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_secs(5);
+
 /// A deferred transfer of one part that takes longer has competed for the link.
 const UNCONTENDED_TRANSFER_DURATION: Duration = Duration::from_secs(1);
 
-/// The longest time between the starts of two deferred transfers, even if the first never ends.
+/// The longest time for which a transfer and its pause defer another, even if it never ends.
 pub const MAX_DEFERRED_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Returns whether merges and prefetches yield to a checkpoint that is pending for `pending_duration`. Those
 /// of the server's peers yield too, because they may share its link, and need have no checkpoint of their own.
 pub fn is_checkpoint_slow(pending_duration: Duration) -> bool {
     pending_duration >= SLOW_CHECKPOINT_DURATION
+}
+
+/// Returns how many merges' parts, and how many prefetches, may be in transfer `elapsed` after a slow
+/// checkpoint. If all deferred ones resumed at once, they would time out, and the checkpoints with them.
+pub fn compute_transfer_limit(elapsed: Duration) -> usize {
+    let doubling_count = elapsed.div_duration_f64(LIMIT_DOUBLING_INTERVAL) as u32;
+    1usize.checked_shl(doubling_count).unwrap_or(usize::MAX)
 }
 
 /// Returns the pause after a deferred transfer that took `duration`. A fixed rate would be too high for some

@@ -6,6 +6,7 @@
 mod applied_log;
 mod fetch_queue;
 mod history;
+mod merge_gate;
 mod metrics;
 mod page_cache;
 mod page_loader;

@@ -171,7 +171,7 @@ async fn fetch_batch(
     };
     let byte_count = batch.get_request_bytes();
     let _permit = shared.prefetch_permits.acquire().await;
-    let _gate_permit = shared.prefetch_gate.wait_for_turn().await;
+    let _gate_permit = shared.prefetch_gate.acquire_permit().await;
     load_batch(cache, store, &shared.transfer_budget, batch).await?;
     shared.metrics.prefetched_bytes.inc_by(byte_count as u64);
     Ok(byte_count)

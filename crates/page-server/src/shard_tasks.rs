@@ -420,11 +420,10 @@ impl WriteContext for Worker {
         let may_defer = may_defer_merge(run_count, *self.checkpoint_interval.lock());
         Box::pin(async move {
             if may_defer {
-                // This gate limits only the rate of starts.
-                drop(self.shared.merge_gate.wait_for_turn().await);
+                self.shared.merge_gate.wait_for_turn().await;
             }
             match must_merge_yield(run_count) {
-                true => Box::new(self.shared.merge_link_gate.wait_for_turn().await) as MergePermit,
+                true => Box::new(self.shared.merge_link_gate.acquire_permit().await) as MergePermit,
                 false => Box::new(()),
             }
         })

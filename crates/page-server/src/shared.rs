@@ -11,12 +11,13 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use walbroker_core::{Generation, NodeId, ShardId};
-use walbroker_page_core::{DEFERRED_PART_INTERVAL, EXIT_PERMIT_TIMEOUT, WriteOutcome, WriteStatus};
+use walbroker_page_core::{EXIT_PERMIT_TIMEOUT, WriteOutcome, WriteStatus};
 use walbroker_remote_store::CatalogClient;
 use walbroker_remote_store::checkpoints::{ShardView, TransferBudget};
 use walbroker_service::{ObjectVerifier, ServiceContext};
 
 use crate::history::LostSnapshots;
+use crate::merge_gate::MergeGate;
 use crate::metrics::Metrics;
 use crate::page_cache::PageCache;
 use crate::settings::MemorySizes;
@@ -62,7 +63,7 @@ pub(crate) struct Shared {
     pub(crate) peer_claim_nonces: Mutex<BTreeMap<ShardId, BTreeMap<NodeId, u64>>>,
     pub(crate) prefetch_permits: Semaphore,
     pub(crate) transfer_budget: TransferBudget,
-    pub(crate) merge_gate: TransferGate,
+    pub(crate) merge_gate: MergeGate,
     /// Merges and prefetches have a gate each for the link, so that neither starves the other.
     pub(crate) merge_link_gate: TransferGate,
     pub(crate) prefetch_gate: TransferGate,
@@ -109,9 +110,9 @@ impl Shared {
             peer_claim_nonces: Mutex::default(),
             prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
             transfer_budget: TransferBudget::new(memory.transfer_bytes),
-            merge_gate: TransferGate::new(DEFERRED_PART_INTERVAL),
-            merge_link_gate: TransferGate::new(Duration::ZERO),
-            prefetch_gate: TransferGate::new(Duration::ZERO),
+            merge_gate: MergeGate::default(),
+            merge_link_gate: TransferGate::default(),
+            prefetch_gate: TransferGate::default(),
             shutdown_time: OnceLock::new(),
             background,
         }

@@ -1,103 +1,95 @@
-//! Makes merges and prefetches yield to replay and checkpoints. See `journal/staggered-merges.md`.
+//! Makes merges and prefetches yield the link to checkpoints. See `journal/bug-rack-return-collapses-page-servers.md`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep_until};
-use walbroker_page_core::{MAX_DEFERRED_INTERVAL, compute_deferred_pause};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use walbroker_page_core::{MAX_DEFERRED_INTERVAL, compute_deferred_pause, compute_transfer_limit};
 
-/// Shared by all shards of a server. While it defers, it admits one transfer at a time.
+/// Only the first waiting transfer polls.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Limits the concurrent transfers of one kind, for all shards of a server.
+#[derive(Default)]
 pub(crate) struct TransferGate {
-    is_deferring: watch::Sender<bool>,
-    /// The least time between the starts of two deferred transfers.
-    min_interval: Duration,
-    /// The start and the end of the last admitted transfer. The lock orders the waiting ones.
-    last_transfer: Mutex<Option<(Instant, watch::Receiver<Option<Instant>>)>>,
+    /// The last call of [`Self::record_slow_checkpoint`].
+    slow_time: Mutex<Option<Instant>>,
+    /// When each admitted transfer stops counting. The lock orders the waiting ones.
+    expiries: tokio::sync::Mutex<Vec<Arc<Mutex<Instant>>>>,
 }
 
 /// Held for the duration of a transfer.
-pub(crate) struct TransferPermit(watch::Sender<Option<Instant>>);
+pub(crate) struct TransferPermit {
+    start_time: Instant,
+    expiry: Arc<Mutex<Instant>>,
+}
 
 impl Drop for TransferPermit {
     fn drop(&mut self) {
-        self.0.send_replace(Some(Instant::now()));
+        let (now, mut expiry) = (Instant::now(), self.expiry.lock());
+        *expiry = (*expiry).min(now + compute_deferred_pause(now - self.start_time));
     }
 }
 
 impl TransferGate {
-    pub(crate) fn new(min_interval: Duration) -> Self {
-        Self {
-            is_deferring: watch::Sender::default(),
-            min_interval,
-            last_transfer: Mutex::default(),
-        }
-    }
-
-    pub(crate) fn set_deferring(&self, is_deferring: bool) {
-        (self.is_deferring)
-            .send_if_modified(|it| std::mem::replace(it, is_deferring) != is_deferring);
+    /// The caller repeats it while the checkpoint is pending.
+    pub(crate) fn record_slow_checkpoint(&self) {
+        *self.slow_time.lock() = Some(Instant::now());
     }
 
     /// Waits until the next transfer may start. A checkpoint or a transfer that never ends only slows the others.
-    pub(crate) async fn wait_for_turn(&self) -> TransferPermit {
-        let mut last_transfer = self.last_transfer.lock().await;
-        if let Some((start_time, end_times)) = &mut *last_transfer {
-            let start_time = *start_time;
-            let pause = async {
-                let end_time = (end_times.wait_for(Option::is_some).await).map(|time| *time);
-                let end_time = (end_time.ok().flatten()).expect("a permit sends its end time");
-                let pause_end_time = end_time + compute_deferred_pause(end_time - start_time);
-                sleep_until(pause_end_time.max(start_time + self.min_interval)).await;
-            };
-            let mut updates = self.is_deferring.subscribe();
-            tokio::select! {
-                biased;
-                _ = updates.wait_for(|is_deferring| !is_deferring) => {}
-                () = pause => {}
-                () = sleep_until(start_time + MAX_DEFERRED_INTERVAL) => {}
+    pub(crate) async fn acquire_permit(&self) -> TransferPermit {
+        let mut expiries = self.expiries.lock().await;
+        loop {
+            let start_time = Instant::now();
+            expiries.retain(|expiry| *expiry.lock() > start_time);
+            let idle_duration =
+                (self.slow_time.lock()).map_or(Duration::MAX, |time| time.elapsed());
+            if expiries.len() < compute_transfer_limit(idle_duration) {
+                let expiry = Arc::new(Mutex::new(start_time + MAX_DEFERRED_INTERVAL));
+                expiries.push(expiry.clone());
+                return TransferPermit { start_time, expiry };
             }
+            sleep(POLL_INTERVAL).await;
         }
-        let (sender, receiver) = watch::channel(None);
-        *last_transfer = Some((Instant::now(), receiver));
-        TransferPermit(sender)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use tokio::time::sleep;
-    use walbroker_page_core::DEFERRED_PART_INTERVAL;
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn deferred_parts_start_one_at_a_time_until_the_deferral_ends() {
-        let (gate, start_time) = (TransferGate::new(DEFERRED_PART_INTERVAL), Instant::now());
-        let start_part = async || {
-            gate.wait_for_turn().await;
-            start_time.elapsed().as_millis()
+    /// Returns the second at which each transfer starts. A checkpoint is slow in the first `slow_seconds`.
+    async fn run_transfers(slow_seconds: u64, transfer_seconds: &[u64]) -> Vec<u64> {
+        let (gate, start_time) = (TransferGate::default(), Instant::now());
+        let report_checkpoint = async {
+            for _ in 0..slow_seconds {
+                gate.record_slow_checkpoint();
+                sleep(Duration::from_secs(1)).await;
+            }
         };
-        assert_eq!(start_part().await, 0);
-        gate.set_deferring(true);
-        let (start_millis, ()) = tokio::join!(join_all([(); 4].map(|()| start_part())), async {
-            sleep(DEFERRED_PART_INTERVAL.mul_f64(2.5)).await;
-            gate.set_deferring(false);
-        });
-        assert_eq!(start_millis, [500, 1000, 1250, 1250]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn slow_transfer_leaves_the_link_idle_and_a_hanging_one_blocks_no_other() {
-        let (gate, start_time) = (TransferGate::new(Duration::ZERO), Instant::now());
-        gate.set_deferring(true);
-        let run_transfer = async |seconds| {
-            let _permit = gate.wait_for_turn().await;
+        let run_transfer = async |&seconds| {
+            let _permit = gate.acquire_permit().await;
             let start_seconds = start_time.elapsed().as_secs();
             sleep(Duration::from_secs(seconds)).await;
             start_seconds
         };
-        let start_seconds = join_all([1, 3, 1000, 0].map(run_transfer)).await;
-        assert_eq!(start_seconds, [0, 1, 10, 30]);
+        let transfers = join_all(transfer_seconds.iter().map(run_transfer));
+        tokio::join!(biased; report_checkpoint, transfers).1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_transfer_leaves_the_link_idle_and_a_hanging_one_blocks_no_other() {
+        assert_eq!(run_transfers(0, &[1, 3, 1000, 0]).await, [0; 4]);
+        assert_eq!(run_transfers(60, &[1, 3, 1000, 0]).await, [0, 1, 10, 30]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn deferred_transfers_resume_gradually() {
+        let start_seconds = run_transfers(1, &[100; 8]).await;
+        assert_eq!(start_seconds, [0, 5, 10, 10, 15, 15, 15, 15]);
     }
 }

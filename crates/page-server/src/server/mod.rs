@@ -415,9 +415,10 @@ impl Server {
         *shared.write_status.lock() = self.shards.get_write_status(now);
         let is_slow = is_checkpoint_slow(self.shards.get_replay().get_pending_duration(now));
         shared.has_slow_checkpoint.store(is_slow, Ordering::Relaxed);
-        let is_link_slow = is_slow || shared.has_slow_peer.load(Ordering::Relaxed);
-        shared.prefetch_gate.set_deferring(is_link_slow);
-        shared.merge_link_gate.set_deferring(is_link_slow);
+        if is_slow || shared.has_slow_peer.load(Ordering::Relaxed) {
+            shared.prefetch_gate.record_slow_checkpoint();
+            shared.merge_link_gate.record_slow_checkpoint();
+        }
         (shared.merge_gate).set_deferring(is_slow || self.consumer.has_backlog());
     }
 
