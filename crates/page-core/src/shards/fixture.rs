@@ -23,6 +23,7 @@ pub(super) struct Manifest {
     number: u64,
     catalog_version: CatalogVersion,
     pub(super) position: Option<ReplayPosition>,
+    pub(super) is_fallback: bool,
     /// The deltas of all checkpoints.
     pages: Arc<BTreeMap<u32, Vec<u8>>>,
 }
@@ -44,6 +45,14 @@ impl CheckpointView for Manifest {
 
     fn iter_positions(&self) -> impl Iterator<Item = ReplayPosition> {
         self.position.iter().cloned()
+    }
+
+    fn is_fallback(&self) -> bool {
+        self.is_fallback
+    }
+
+    fn set_fallback(&mut self, is_fallback: bool) {
+        self.is_fallback = is_fallback;
     }
 }
 
@@ -296,6 +305,7 @@ impl Fleet {
                 _,
             ) if view.number == latest.number => {
                 (latest.number, latest.catalog_version) = (view.number + 1, catalog_version);
+                latest.is_fallback = view.is_fallback;
                 server.writer = Some((id, latest.clone()));
                 Some((id, TaskEvent::Claimed(latest.clone())))
             }

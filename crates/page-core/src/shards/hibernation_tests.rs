@@ -67,20 +67,53 @@ fn follower_that_has_missed_a_session_of_writes_streams_it_for_a_read() {
     assert!(is_current(&fleet, 1));
 }
 
-#[test]
-fn sleeping_timeline_is_replayed_after_a_fallback_to_an_older_manifest() {
+fn create_fleet_with_lost_checkpoint() -> Fleet {
     let mut fleet = create_sleeping_fleet();
     let older = fleet.manifest.clone();
     fleet.append_update(0, 3, b"second");
     fleet.run_servers(0..2, 50);
     fleet.hibernate_replicas();
     fleet.restore_manifest(older);
+    fleet
+}
+
+#[test]
+fn sleeping_timeline_is_replayed_after_a_fallback_to_an_older_manifest() {
+    let mut fleet = create_fleet_with_lost_checkpoint();
     fleet.run_servers(0..2, 80);
     assert!(is_current(&fleet, 0) && is_current(&fleet, 1));
     assert_eq!(
         fleet.manifest.position.unwrap().lsn,
         Lsn(fleet.log.len() as u64)
     );
+}
+
+#[test]
+fn fallback_is_replayed_by_each_owner_until_a_checkpoint_has_its_log() {
+    let mut fleet = create_fleet_with_lost_checkpoint();
+    // Server 1 claims the fallback, receives no byte, and crashes. Server 2 has never loaded the shard.
+    fleet.assign_shard(1);
+    let end_lsn = Lsn(fleet.log.len() as u64);
+    let measure_lag = |fleet: &mut Fleet, index: usize, backlog: Option<Option<Lsn>>| {
+        let backlog = backlog.map(|lsn| (fleet.spec.id, lsn)).into_iter();
+        (fleet.servers[index].table).measure_lags(fleet.now, backlog, 0, false);
+    };
+    for _ in 0..50 {
+        fleet.advance_time(Duration::from_millis(100));
+        fleet.handle_catalog(1);
+        fleet.handle_tick(1);
+        fleet.execute_task(1);
+        fleet.deliver_event(1);
+        measure_lag(&mut fleet, 1, Some(Some(end_lsn)));
+    }
+    assert!(fleet.servers[1].claim > Some(0) && fleet.manifest.is_fallback);
+    fleet.assign_shard(2);
+    fleet.run_servers(2..3, 50);
+    assert!(is_current(&fleet, 2) && fleet.manifest.is_fallback);
+    measure_lag(&mut fleet, 2, None);
+    fleet.run_servers(2..3, 50);
+    assert!(!fleet.manifest.is_fallback && fleet.servers[2].claim > Some(0));
+    assert_eq!(fleet.manifest.position.unwrap().lsn, end_lsn);
 }
 
 #[test]

@@ -109,6 +109,9 @@ impl<V: CheckpointView> ShardTable<V> {
                 };
                 let tracker = &mut slot.lag;
                 tracker.targets = targets.remove(&shard).unwrap_or_default();
+                if slot.waking_timelines.is_empty() {
+                    slot.rebuild.record_backlog(tracker.targets.keys().copied());
+                }
                 let age = now - *tracker.start_time.get_or_insert(now);
                 let is_prefetching = !slot.is_prefetched && age < PREFETCH_TIMEOUT;
                 let overdue = tracker

@@ -7,6 +7,7 @@ use walbroker_core::{Backoff, Instant, Lsn, NodeId, ShardId, TimelineId};
 
 use super::lag::LagTracker;
 use super::pacing::RoleChange;
+use super::rebuild::Rebuild;
 use super::suspension::Suspension;
 use super::{
     CheckpointRequest, CheckpointView, Role, ShardCommand, ShardTable, StoreTask, TaskEvent, TaskId,
@@ -54,6 +55,7 @@ pub(super) struct Slot<V> {
     pub(super) lag: LagTracker,
     pub(super) is_prefetched: bool,
     pub(super) suspension: Option<Suspension>,
+    pub(super) rebuild: Rebuild,
     pub(super) final_checkpoint: CheckpointRequest,
     /// When a load or a claim first failed since the last claim, or the last load as a follower.
     pub(super) failure_time: Option<Instant>,
@@ -79,6 +81,7 @@ impl<V: CheckpointView> Slot<V> {
             lag: LagTracker::default(),
             is_prefetched: false,
             suspension: None,
+            rebuild: Rebuild::None,
             final_checkpoint: CheckpointRequest::default(),
             failure_time: None,
             damage: None,
@@ -195,7 +198,10 @@ impl<V: CheckpointView> ShardTable<V> {
             {
                 self.lose_claim(shard);
             }
-            (_, Some(Phase::Claimed(_))) => self.start_due_checkpoint(shard),
+            (_, Some(Phase::Claimed(_))) => {
+                self.start_due_checkpoint(shard);
+                self.advance_rebuild(shard);
+            }
             _ => {}
         }
         self.advance_suspension(shard, role);
@@ -247,7 +253,7 @@ impl<V: CheckpointView> ShardTable<V> {
             || (self.now - slot.poll_time >= FAST_POLL_INTERVAL && self.replay.is_full(shard))
     }
 
-    fn handle_load(&mut self, shard: ShardId, view: V, reverted_timelines: &[TimelineId]) {
+    fn handle_load(&mut self, shard: ShardId, mut view: V, reverted_timelines: &[TimelineId]) {
         let (now, node, generation) = (self.now, self.settings.node, self.settings.generation);
         // A checkpoint drops the position of a deleted timeline before its pages. With an older catalog,
         // that timeline would pass for a new one, and replay from its start on top of later pages.
@@ -258,6 +264,7 @@ impl<V: CheckpointView> ShardTable<V> {
         if let Some(assignment) = self.assignments.get_mut(&shard) {
             assignment.manifest_hint = view.get_manifest_number();
         }
+        self.mark_fallback(shard, &mut view, reverted_timelines);
         self.adopt_view(shard, view.clone(), reverted_timelines);
         if may_claim_shard(
             &self.catalog,
@@ -298,6 +305,7 @@ impl<V: CheckpointView> ShardTable<V> {
             .map(|position| (position.timeline, position.lsn)))
         .chain(unstored.map(|&timeline| (timeline, self.replay.get_durable_lsn(timeline))));
         let positions = Vec::from_iter(positions);
+        self.start_rebuild(shard, &view);
         let slot = self.get_slot_mut(shard);
         (slot.phase, slot.view) = (Phase::Claimed(claim), Some(view));
         slot.failure_time = None;

@@ -31,10 +31,14 @@ pub trait CheckpointView: Clone {
         positions.map(|position| position.timeline).collect()
     }
 
-    /// Returns whether the view has the runs of an older manifest, because one of its own is lost.
+    /// Returns whether the view may lack positions that were reported as durable, because a run is lost. The
+    /// manifests of a claim of such a view are fallbacks too.
     fn is_fallback(&self) -> bool {
         false
     }
+
+    /// Sets [`Self::is_fallback`], unless the view's store loses nothing.
+    fn set_fallback(&mut self, _is_fallback: bool) {}
 }
 
 /// Identifies a [`StoreTask`]. A shard has at most one, and events of earlier ones are ignored.

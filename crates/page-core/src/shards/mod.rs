@@ -14,6 +14,7 @@ mod lag;
 mod lifecycle;
 mod messages;
 mod pacing;
+mod rebuild;
 mod streams;
 mod suspension;
 #[cfg(test)]

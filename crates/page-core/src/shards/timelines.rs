@@ -201,7 +201,7 @@ impl<V: CheckpointView> ShardTable<V> {
 }
 
 /// A scan of the catalog blocks the event loop, so it happens only if `view` lacks a timeline.
-fn list_shard_timelines(
+pub(super) fn list_shard_timelines(
     catalog: &Catalog,
     shard: ShardId,
     view: &impl CheckpointView,

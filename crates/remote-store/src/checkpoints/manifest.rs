@@ -19,6 +19,10 @@ pub(super) const MANIFEST_ENVELOPE: Envelope = Envelope {
     version: 1,
 };
 
+/// Starts the nonce of a claim of a fallback view. Every release reads such a manifest, and a random nonce
+/// that starts with it only wakes the shard's timelines once.
+pub(super) const FALLBACK_NONCE_PREFIX: &[u8] = b"WBFB";
+
 /// Each round of parallel reads narrows the search by this factor, so the end of a chain of a
 /// million manifests is found in 9 round trips.
 const SEARCH_FANOUT: u64 = 8;

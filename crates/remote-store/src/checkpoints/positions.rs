@@ -61,6 +61,10 @@ impl CheckpointView for ShardView {
     fn is_fallback(&self) -> bool {
         self.is_fallback
     }
+
+    fn set_fallback(&mut self, is_fallback: bool) {
+        self.is_fallback = is_fallback;
+    }
 }
 
 impl ShardView {

@@ -9,7 +9,7 @@ use walbroker_core::{CatalogVersion, Lsn, ShardId, TimelineId};
 use walbroker_page_core::RunSize;
 
 use super::block::PageKey;
-use super::manifest::{StoredManifest, format_manifest_key};
+use super::manifest::{FALLBACK_NONCE_PREFIX, StoredManifest, format_manifest_key};
 use super::page_list::PackedLists;
 use super::run::{Run, RunId};
 use crate::{ObjectReference, RemoteStore, StoreError};
@@ -141,7 +141,7 @@ impl ShardView {
             claim_nonce: Some(stored.manifest.nonce),
             catalog_version: stored.manifest.claimant.catalog_version,
             runs,
-            is_fallback: false,
+            is_fallback: stored.manifest.nonce.starts_with(FALLBACK_NONCE_PREFIX),
         }
     }
 

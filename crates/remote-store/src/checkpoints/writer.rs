@@ -11,7 +11,9 @@ use walbroker_core::{CatalogVersion, FormatLevel};
 use walbroker_page_core::{Checkpoint, WriteOutcome, plan_compaction};
 
 use self::verification::VerifiedManifest;
-use super::manifest::{Claimant, MANIFEST_ENVELOPE, Manifest, format_manifest_key};
+use super::manifest::{
+    Claimant, FALLBACK_NONCE_PREFIX, MANIFEST_ENVELOPE, Manifest, format_manifest_key,
+};
 use super::manifest_retention::is_deletable;
 use super::run::{Run, RunId, RunReference};
 use super::run_writer::{RunWriter, ShardStore, TransferBudget, WriteContext};
@@ -116,8 +118,12 @@ impl ShardWriter {
             }
         };
         tokio::try_join!(require_last, objects.wait_for_manifest(&latest))?;
+        let mut nonce: [u8; 8] = rand::random();
+        if latest.is_fallback {
+            nonce[..FALLBACK_NONCE_PREFIX.len()].copy_from_slice(FALLBACK_NONCE_PREFIX);
+        }
         let manifest = Manifest {
-            nonce: rand::random(),
+            nonce,
             claimant,
             runs: latest
                 .runs
@@ -358,7 +364,7 @@ impl ShardWriter {
             claim_nonce: Some(manifest.nonce),
             catalog_version: chain_end.claimant.catalog_version,
             runs,
-            is_fallback: false,
+            is_fallback: chain_end.view.is_fallback,
         };
         Ok(())
     }

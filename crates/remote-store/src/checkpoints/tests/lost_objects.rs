@@ -347,6 +347,24 @@ async fn trust_extends_to_checkpoints_of_the_same_claim_but_not_through_another_
 }
 
 #[tokio::test]
+async fn manifests_of_a_fallback_stay_marked_until_a_claim_removes_the_mark() {
+    let fixture = Fixture::with_cluster().await;
+    let (store, empty) = (&fixture.store, ShardView::new(SHARD));
+    let writer = fixture.claim_usable_view().await;
+    assert!(!write_pages(&writer, 1, 1).await.is_fallback());
+    fixture.remove_first_part_of_last_run(&write_pages(&writer, 1, 2).await);
+    for _ in 0..2 {
+        let writer = fixture.claim_usable_view().await;
+        assert!(store.load_view(&empty, 0).await.unwrap().is_fallback());
+        assert!(write_pages(&writer, 1, 3).await.is_fallback());
+    }
+    let mut view = store.load_view(&empty, 0).await.unwrap();
+    view.set_fallback(false);
+    fixture.claim_with_verifier(view, "nothing").await.unwrap();
+    assert!(!store.load_view(&empty, 0).await.unwrap().is_fallback());
+}
+
+#[tokio::test]
 async fn lost_run_is_no_reason_to_drop_the_only_copy_of_expired_log() {
     let fixture = Fixture::with_cluster().await;
     let (mut catalog, consumer) = (build_catalog(3, 3, 1, 0), ConsumerSpec::Shard(SHARD));
