@@ -7,7 +7,7 @@ use walbroker_catalog::{CatalogError, ConsumerSpec, Fork, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::retention::to_unix_millis;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, TimeLsn};
 
 /// Where a branch leaves its parent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,7 +15,7 @@ pub enum ForkPoint {
     /// The end of the committed log, which covers every append that has succeeded before the call.
     End,
     Lsn(Lsn),
-    /// The result of [`Client::find_lsn`].
+    /// The result of [`Client::find_lsn`]. One that is not exact gives [`ClientError::InexactTime`].
     Time(SystemTime),
 }
 
@@ -47,7 +47,8 @@ impl BranchRequest {
 pub struct CreatedBranch {
     /// The end of the inherited log, where the branch's first writer starts.
     pub fork_lsn: Lsn,
-    /// False if the fork is at a time that has no exact LSN: see [`crate::TimeLsn::is_exact`].
+    /// False if the branch existed, and its time has no exact LSN now, or if a gateway of 0.6.0 has
+    /// accepted such a time. See [`crate::TimeLsn::is_exact`].
     pub is_exact: bool,
 }
 
@@ -70,6 +71,7 @@ impl Client {
         &self,
         request: BranchRequest,
     ) -> Result<CreatedBranch, ClientError> {
+        let _pins = [request.parent, request.timeline].map(|timeline| self.pin_timeline(timeline));
         let error = match self.commit_branch(request).await {
             Err(error) if !error.is_transient() => error,
             result => return result,
@@ -84,15 +86,19 @@ impl Client {
 
     async fn commit_branch(&self, request: BranchRequest) -> Result<CreatedBranch, ClientError> {
         let parent = self.find_timeline(request.parent).await?;
-        let (lsn, is_exact, time) = match request.point {
+        let (lsn, time) = match request.point {
             ForkPoint::End => {
                 let lsn = self.get_reader().get_commit_lsn(parent.id).await?;
-                (lsn, true, None)
+                (lsn, None)
             }
-            ForkPoint::Lsn(lsn) => (lsn, true, None),
+            ForkPoint::Lsn(lsn) => (lsn, None),
             ForkPoint::Time(time) => {
-                let answer = self.find_lsn(parent.id, time).await?;
-                (answer.lsn, answer.is_exact, Some(time))
+                let TimeLsn { lsn, is_exact } = self.find_lsn(parent.id, time).await?;
+                if !is_exact {
+                    let timeline = parent.id;
+                    return Err(ClientError::InexactTime { timeline, lsn });
+                }
+                (lsn, Some(time))
             }
         };
         let build_fork = || Fork {
@@ -131,7 +137,7 @@ impl Client {
         }
         Ok(CreatedBranch {
             fork_lsn: lsn,
-            is_exact,
+            is_exact: true,
         })
     }
 

@@ -14,6 +14,7 @@ use walbroker_remote_store::{CatalogClient, CatalogQuery};
 use walbroker_remote_store::{RemoteStore, StoreSettings};
 
 use crate::catalog::connect_to_nodes;
+use crate::catalog::{TimelinePin, TimelinePins};
 #[cfg(feature = "store")]
 use crate::catalog::{connect_through_store, open_offline_catalog};
 use crate::progress::Reporter;
@@ -116,6 +117,8 @@ pub struct Client {
     catalog: CatalogClient,
     writer: LogWriter,
     reader: LogReader,
+    /// `None` if `catalog` evicts no timeline.
+    pins: Option<TimelinePins>,
 }
 
 impl Client {
@@ -245,7 +248,20 @@ impl Client {
             reader: LogReader::start(transport.clone(), catalog.clone(), timeout),
             transport,
             catalog,
+            pins: None,
         }
+    }
+
+    /// Lets calls keep the timelines that they look up. `pins` are those of the client's catalog.
+    #[doc(hidden)]
+    pub fn with_pins(self, pins: TimelinePins) -> Self {
+        let pins = Some(pins);
+        Self { pins, ..self }
+    }
+
+    /// See [`TimelinePins::pin_timeline`].
+    pub(crate) fn pin_timeline(&self, timeline: TimelineId) -> Option<TimelinePin> {
+        Some(self.pins.as_ref()?.pin_timeline(timeline))
     }
 
     /// Returns the transport, for connections to brokers and page servers.

@@ -112,6 +112,10 @@ pub enum ClientError {
     NoAnswer(String),
     #[error("the time is in the future, by the log nodes' clocks")]
     FutureTime,
+    #[error(
+        "timeline {timeline} has no exact LSN for that time: LSN {lsn} was committed by then, but later ones may have been too. To accept that, branch at the LSN instead (--lsn {lsn})"
+    )]
+    InexactTime { timeline: TimelineId, lsn: Lsn },
     /// A failure of a [`crate::GatewayClient`] that has no variant of its own.
     #[error(transparent)]
     Gateway(Failure),

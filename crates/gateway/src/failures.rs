@@ -27,6 +27,7 @@ pub(crate) fn convert_error(error: ClientError) -> Failure {
         ClientError::FutureTime | ClientError::Catalog(CatalogError::ZeroMaxAge) => {
             build_failure(Reason::InvalidArgument)
         }
+        ClientError::InexactTime { lsn, .. } => build_failure(Reason::Refused).with_lsn(*lsn),
         ClientError::Sealed(_) => build_failure(Reason::Sealed),
         ClientError::LogLost { .. } => build_failure(Reason::LogLost),
         ClientError::AfterEnd { commit_lsn, .. } => {

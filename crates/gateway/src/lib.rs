@@ -76,7 +76,7 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     else {
         return Ok(());
     };
-    let client = Client::new(transport.clone(), catalog, settings.timeout);
+    let client = Client::new(transport.clone(), catalog, settings.timeout).with_pins(pins.clone());
     let contact = Contact::default();
     if let Some(address) = settings.postgres.pg_listen {
         let (listener, sender) = (

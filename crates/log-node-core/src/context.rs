@@ -54,8 +54,7 @@ pub(super) struct Context {
     /// The replicas that are to store their `commit_lsn`, each with its deadline, earliest first.
     pub(super) commit_saves: VecDeque<(Instant, TimelineId)>,
     pub(super) trim_relay: TrimRelay,
-    /// `None` until the driver first takes them.
-    pub(super) commit_samples: Option<Vec<walbroker_core::progress::CommitSample>>,
+    pub(super) commit_samples: crate::archive::commit_samples::CommitSamples,
     pub(super) admission: AdmissionController,
     pub(super) disk: DiskQueue,
     pub(super) disk_usage: DiskUsage,
@@ -117,7 +116,7 @@ impl Context {
             actions: VecDeque::new(),
             commit_saves: VecDeque::new(),
             trim_relay: TrimRelay::default(),
-            commit_samples: None,
+            commit_samples: Default::default(),
             admission: AdmissionController::new(settings.disk_stall_timeout),
             disk: DiskQueue::default(),
             disk_usage,

@@ -552,10 +552,12 @@ fn dispatch_request(
         }
         (RequestBody::ResetObservedCommit(end_lsn), SessionRole::Client { tenant: None }) => {
             replica.reset_observed_commit(context, end_lsn);
+            replica.sample_repair(context);
             replica.send_state(context, session, ReplyBody::State)
         }
         (RequestBody::ResumeFromStore(start), SessionRole::Client { tenant: None }) => {
             replica.resume_from_store(context, start);
+            replica.sample_repair(context);
             replica.send_state(context, session, ReplyBody::State)
         }
         (RequestBody::AcceptDamage, SessionRole::Client { tenant: None }) => {

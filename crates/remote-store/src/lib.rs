@@ -97,6 +97,7 @@ cfg_if::cfg_if! {
         pub use segments::{EncodedSegment, compute_segment_digest, compute_suffix_digest};
         pub use settings::{StoreCredentials, StoreSettings};
         pub use store::{CreateOutcome, RemoteStore, StoredObject};
+        pub use store_times::ClockReading;
         pub use suspension::Suspension;
         pub use tails::TailExtents;
         pub use timeline_reads::StoredLog;

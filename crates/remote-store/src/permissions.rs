@@ -15,8 +15,9 @@ use walkdir::WalkDir;
 use crate::blocking::run_blocking;
 use crate::keys::{
     CATALOG_PREFIX, CHECKPOINTS_PREFIX, MARKS_PREFIX, PROBES_PREFIX, SEGMENTS_PREFIX, TAILS_PREFIX,
-    TIMES_PREFIX,
+    TIMES_PREFIX, parse_segment_key,
 };
+use crate::store_times::{get_unix_seconds, raise_modification_time};
 use crate::{RemoteStore, StoreError};
 
 const OWNER_BITS: u32 = 0o700;
@@ -128,13 +129,17 @@ fn write_object(directory: &Path, key: &str, data: &[u8], may_replace: bool) -> 
     let (root, path) = (fs::metadata(directory)?, directory.join(key));
     let parent = path.parent().expect("the path includes a key");
     create_directories(&root, parent)?;
-    let staging_path = get_staging_path(&path);
+    let (staging_path, upload_seconds) = (get_staging_path(&path), get_unix_seconds());
     let mut file = (File::options().write(true).create_new(true))
         .mode(0o600)
         .open(&staging_path)?;
     let result = inherit_permissions(&root, &file, 0o660)
         .and_then(|()| file.write_all(data))
         .and_then(|()| file.sync_all())
+        .and_then(|()| match parse_segment_key(key) {
+            Some(_) => raise_modification_time(&file, upload_seconds),
+            None => Ok(()),
+        })
         .and_then(|()| match may_replace {
             true => fs::rename(&staging_path, &path),
             false => fs::hard_link(&staging_path, &path),

@@ -19,6 +19,7 @@ use crate::keys::{format_checksums_key, format_segment_key};
 use crate::retry::retry_corrupt_read;
 use crate::segment_frames::{compress_segment, decode_segment};
 use crate::store::ObjectPart;
+use crate::store_times::get_unix_seconds;
 use crate::{CreateOutcome, ObjectReference, RemoteStore, StoreError};
 
 const CHECKSUMS_ATTRIBUTE: Attribute =
@@ -26,6 +27,9 @@ const CHECKSUMS_ATTRIBUTE: Attribute =
 /// Marks a segment whose store has verified it on arrival. A directory and 0.5.0 set none.
 const VERIFIED_ATTRIBUTE: Attribute =
     Attribute::Metadata(std::borrow::Cow::Borrowed("walbroker-verified"));
+/// The Unix time of the upload in seconds, on the uploader's clock. A directory and 0.6.0 set none.
+pub(crate) const UPLOAD_TIME_ATTRIBUTE: Attribute =
+    Attribute::Metadata(std::borrow::Cow::Borrowed("walbroker-upload-time"));
 const CHECKSUM_DIGITS: usize = 8;
 /// The bytes of unverified segments that one store handle reads at a time.
 pub(crate) const MAX_COMPARISON_BYTES: u64 = 16 << 20;
@@ -207,6 +211,7 @@ impl RemoteStore {
         let attributes = Attributes::from_iter([
             (CHECKSUMS_ATTRIBUTE, checksums.clone()),
             (VERIFIED_ATTRIBUTE, "1".to_owned()),
+            (UPLOAD_TIME_ATTRIBUTE, get_unix_seconds().to_string()),
         ]);
         let key = format_segment_key(timeline, index);
         let create = self.create_object_with_attributes(&key, segment.object.clone(), attributes);

@@ -1,6 +1,10 @@
-//! Times on the store's own clock, which dates the segments.
+//! The times of segments, on the store's clock and on the uploader's.
+//!
+//! A segment is as young as either clock shows, so one wrong clock cannot date it before its commit.
 
-use std::time::SystemTime;
+use std::fs::File;
+use std::io;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use object_store::PutOptions;
@@ -9,55 +13,103 @@ use walbroker_core::NodeId;
 use walbroker_retention_core::SegmentSearch;
 
 use crate::keys::{PROBES_PREFIX, format_segment_key};
+use crate::segments::UPLOAD_TIME_ATTRIBUTE;
+use crate::store::ObjectPart;
 use crate::{RemoteStore, StoreError};
 
+/// A reading of the store's clock and of this machine's, in whole seconds.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockReading {
+    /// This machine's Unix time, just after the store's.
+    pub unix_seconds: u64,
+    /// By how much the store's clock is behind. It is negative if that is ahead.
+    pub lag_seconds: i64,
+}
+
+pub(crate) fn get_unix_seconds() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+/// Dates the synced `file` at `unix_seconds` if its file server's clock is behind that. A directory
+/// store has no other metadata.
+pub(crate) fn raise_modification_time(file: &File, unix_seconds: u64) -> io::Result<()> {
+    let time = UNIX_EPOCH + Duration::from_secs(unix_seconds);
+    if file.metadata()?.modified()? >= time {
+        return Ok(());
+    }
+    file.set_modified(time)?;
+    file.sync_all()
+}
+
 impl RemoteStore {
-    /// Returns the Unix time in seconds on the store's clock or on this machine's, whichever is
-    /// earlier. One clock that runs ahead then expires nothing early.
-    pub async fn read_earliest_time(&self, node: NodeId) -> Result<u64, StoreError> {
-        let (store_seconds, own_seconds) = self.read_clocks(node).await?;
-        Ok(store_seconds.min(own_seconds))
-    }
-
-    /// Returns an upper bound of the seconds by which the store's clock is behind this machine's.
-    pub async fn read_clock_lag(&self, node: NodeId) -> Result<u64, StoreError> {
-        let (store_seconds, own_seconds) = self.read_clocks(node).await?;
-        Ok((own_seconds + 1).saturating_sub(store_seconds))
-    }
-
-    /// Returns the store's Unix time in whole seconds, and this machine's just afterwards.
-    async fn read_clocks(&self, node: NodeId) -> Result<(u64, u64), StoreError> {
+    /// Compares the clocks by writing a probe.
+    pub async fn read_clocks(&self, node: NodeId) -> Result<ClockReading, StoreError> {
         let key = format!("{PROBES_PREFIX}clock-{node}");
         self.send_put(&key, Bytes::from_static(b"probe"), PutOptions::default())
             .await?;
-        let store_seconds = self.read_modification_time(&key).await?;
-        let own_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Ok((store_seconds.unwrap_or(0), own_time.as_secs()))
+        let probe = self.read_metadata(&key).await?;
+        let store_seconds = probe.map_or(0, |probe| probe.modified_seconds);
+        let unix_seconds = get_unix_seconds();
+        Ok(ClockReading {
+            unix_seconds,
+            lag_seconds: unix_seconds as i64 - store_seconds,
+        })
     }
 
-    /// Completes `search`, with one small read per step.
+    /// Completes `search`, whose time is on this machine's clock, with one small read per step. Without
+    /// [`ClockReading::lag_seconds`], a segment that lacks its uploader's time counts as young.
     pub async fn search_segments(
         &self,
         catalog: &Catalog,
         spec: &TimelineSpec,
+        lag_seconds: Option<i64>,
         search: &mut SegmentSearch,
     ) -> Result<(), StoreError> {
         while let Some(index) = search.get_next_segment() {
             let owner = catalog.find_segment_owner(spec.id, spec.segment_size, index);
-            let key = format_segment_key(owner, index);
-            search.record_time(self.read_modification_time(&key).await?);
+            let part = self
+                .read_metadata(&format_segment_key(owner, index))
+                .await?;
+            search.record_time(part.and_then(|part| self.find_segment_time(&part, lag_seconds)));
         }
         Ok(())
     }
 
+    /// Returns the later of the uploader's time and the store's, on this machine's clock.
+    fn find_segment_time(&self, part: &ObjectPart, lag_seconds: Option<i64>) -> Option<u64> {
+        let store_seconds = u64::try_from(part.modified_seconds).ok()?;
+        let upload_seconds = match part.attributes.get(&UPLOAD_TIME_ATTRIBUTE) {
+            Some(text) => text.parse().ok()?,
+            None if lag_seconds.is_some() || self.get_directory().is_some() => store_seconds,
+            None => return None,
+        };
+        let store_seconds = store_seconds.saturating_add_signed(lag_seconds.unwrap_or(0));
+        Some(store_seconds.max(upload_seconds))
+    }
+
     /// Returns `None` if `key` is absent, or the store states no time.
-    async fn read_modification_time(&self, key: &str) -> Result<Option<u64>, StoreError> {
+    async fn read_metadata(&self, key: &str) -> Result<Option<ObjectPart>, StoreError> {
         match self.read_part(key, Some(0..1)).await {
-            Ok(part) => Ok(u64::try_from(part.modified_seconds)
-                .ok()
-                .filter(|&time| time > 0)),
+            Ok(part) => Ok(Some(part).filter(|part| part.modified_seconds > 0)),
             Err(StoreError::NotFound { .. }) => Ok(None),
             Err(error) => Err(error),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_has_the_later_of_its_own_time_and_the_uploaders() {
+        let file = tempfile::tempfile().unwrap();
+        let to_time = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
+        file.set_modified(to_time(1000)).unwrap();
+        for (upload_seconds, expected_seconds) in [(500, 1000), (2000, 2000)] {
+            raise_modification_time(&file, upload_seconds).unwrap();
+            let time = file.metadata().unwrap().modified().unwrap();
+            assert_eq!(time, to_time(expected_seconds));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Expires the segments that are older than their timeline's policy permits.
 //!
-//! A segment's age counts from when the store received it, which follows the commit of all its bytes
+//! A segment's age counts from its upload, which follows the commit of all its bytes
 //! and of all earlier ones. A timeline is scheduled only while it has a segment that could expire,
 //! for the time at which the first one will. An idle timeline therefore leaves the schedule, and no
 //! step needs more of a replica than its progress.
@@ -135,7 +135,11 @@ pub struct SegmentSearch {
     /// The segments before it are old, and the one after it is not known to be.
     candidates: Range<SegmentIndex>,
     unix_seconds: u64,
-    /// When the store received the segment at `candidates.end`.
+    /// A time after this one is wrong, so a later segment dates that one.
+    present_seconds: u64,
+    /// How far the next segment is from the middle, where the times are wrong.
+    skip_count: u64,
+    /// When the store had received the segment at `candidates.end`.
     end_seconds: Option<u64>,
     has_absent_segment: bool,
 }
@@ -146,6 +150,8 @@ impl SegmentSearch {
         Self {
             candidates: segments,
             unix_seconds,
+            present_seconds: u64::MAX,
+            skip_count: 0,
             end_seconds: None,
             has_absent_segment: false,
         }
@@ -154,18 +160,27 @@ impl SegmentSearch {
     /// Returns the segment whose time [`Self::record_time`] needs, or `None` at the end.
     pub fn get_next_segment(&self) -> Option<SegmentIndex> {
         let Range { start, end } = self.candidates;
-        (start < end).then(|| SegmentIndex(start.0.midpoint(end.0)))
+        (start < end).then(|| SegmentIndex(start.0.midpoint(end.0) + self.skip_count))
     }
 
-    /// Takes the modification time of that segment in whole seconds, or `None` if it is absent.
+    /// Takes the time of that segment in whole seconds, or `None` if it is absent.
     pub fn record_time(&mut self, unix_seconds: Option<u64>) {
         self.has_absent_segment |= unix_seconds.is_none();
-        match self.get_next_segment() {
-            Some(index) if unix_seconds.is_some_and(|seconds| seconds < self.unix_seconds) => {
-                self.candidates.start = index.next();
+        let Some(index) = self.get_next_segment() else {
+            return;
+        };
+        let skip_count = std::mem::take(&mut self.skip_count);
+        let (middle, last) = (index.0 - skip_count, self.candidates.end.0 - 1);
+        match unix_seconds {
+            Some(seconds) if seconds < self.unix_seconds => self.candidates.start = index.next(),
+            Some(seconds) if seconds > self.present_seconds && index.0 < last => {
+                self.skip_count = (2 * skip_count + 1).min(last - middle);
             }
-            Some(index) => (self.candidates.end, self.end_seconds) = (index, unix_seconds),
-            None => {}
+            _ => {
+                self.candidates.end = SegmentIndex(middle);
+                let max_seconds = self.end_seconds.unwrap_or(self.present_seconds);
+                self.end_seconds = unix_seconds.map(|seconds| seconds.min(max_seconds));
+            }
         }
     }
 
@@ -193,7 +208,7 @@ impl AgeCheck {
         check.is_blocked || check.search.get_next_segment().is_some()
     }
 
-    /// `unix_seconds` is the present time on the store's clock, or earlier.
+    /// `unix_seconds` is the present time, on the clock of the segments' times.
     pub fn new(
         catalog: &Catalog,
         spec: TimelineSpec,
@@ -206,7 +221,10 @@ impl AgeCheck {
         let segments = catalog.get_first_segment(&spec)..spec.segment_size.get_index(expiry.lsn);
         Self {
             spec,
-            search: SegmentSearch::new(segments, unix_seconds.saturating_sub(age.as_secs())),
+            search: SegmentSearch {
+                present_seconds: unix_seconds,
+                ..SegmentSearch::new(segments, unix_seconds.saturating_sub(age.as_secs()))
+            },
             age,
             is_blocked: limit.is_some_and(|limit| limit != ExpiryLimit::LastSegment),
         }
@@ -300,6 +318,29 @@ mod tests {
             ..Progress::default()
         };
         assert!(!AgeCheck::is_needed(&catalog, &spec, &progress));
+    }
+
+    #[test]
+    fn segments_that_are_dated_in_the_future_postpone_no_expiry() {
+        let catalog = build_catalog(3, 3, 1, 1);
+        let spec = catalog.get_timeline(1.into()).unwrap();
+        let lsn = spec.segment_size.get_range(SegmentIndex(100)).end;
+        let progress = Progress {
+            uploaded_lsn: lsn,
+            page_durable_lsn: lsn,
+            ..Progress::default()
+        };
+        let age = Duration::from_secs(DAY_SECONDS);
+        for (future_indexes, expected_end) in [(50..51, 100), (0..70, 100), (0..100, 0)] {
+            let mut check = AgeCheck::new(&catalog, spec, &progress, age, 2 * DAY_SECONDS);
+            while let Some(index) = check.search.get_next_segment() {
+                let is_future = future_indexes.contains(&index.0);
+                let seconds = if is_future { 999 * DAY_SECONDS } else { 1 };
+                check.search.record_time(Some(seconds));
+            }
+            assert_eq!(check.search.get_old_end(), SegmentIndex(expected_end));
+            assert!(check.get_next_delay(&catalog).unwrap() <= age + MIN_CHECK_INTERVAL);
+        }
     }
 
     #[test]

@@ -144,6 +144,32 @@ impl Catalog {
         }
     }
 
+    /// Moves the pins as an expiry of the live branch `timeline` up to `lsn` would, and changes nothing
+    /// else. It needs no spec, so a log node can preview the expiry of an ancestor.
+    pub fn assume_branch_expiry(&mut self, mut timeline: TimelineId, lsn: Lsn) {
+        let Some(branch) = self.get_branch(timeline) else {
+            return;
+        };
+        let previous_lsn = self.tables.archive_starts.get(&timeline).copied();
+        let mut previous_lsn = previous_lsn.unwrap_or_default().max(branch.first_lsn);
+        let mut lsn = lsn;
+        while let Some(branch) = self.get_branch(timeline).filter(|_| lsn > previous_lsn) {
+            let find_pinned_lsn = |catalog: &Self| {
+                (catalog.find_lowest_pin(branch.source)).map_or(Lsn(u64::MAX), |(lsn, _)| lsn)
+            };
+            let pinned_lsn = find_pinned_lsn(self);
+            let key = (branch.source, (previous_lsn, timeline));
+            if self.tables.pins.remove(&key).is_none() {
+                return;
+            }
+            self.insert_pin(timeline, &branch, lsn);
+            if self.get_retained_log(branch.source).is_none() {
+                return;
+            }
+            (timeline, previous_lsn, lsn) = (branch.source, pinned_lsn, find_pinned_lsn(self));
+        }
+    }
+
     /// Limits the deleted `timeline` to its pins, and returns the lowest.
     fn update_retained_log(
         &mut self,

@@ -115,7 +115,7 @@ fn format_preview(preview: &PolicyPreview) -> String {
     match preview.unchecked_timeline_count {
         0 => summary,
         count => format!(
-            "{summary}, and could not check {}, because the store or a page server did not answer",
+            "{summary}, and could not check {}, because the store or a page server did not answer, or a replica is unverified",
             format_count(count, "timeline")
         ),
     }

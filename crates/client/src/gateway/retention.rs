@@ -116,7 +116,11 @@ impl GatewayClient {
             async move { stub.set_retention_policy(request).await }
         });
         let (_, response) = call.await.map_err(ClientError::Gateway)?;
-        Ok(PolicyPreview::default().add_response(response))
+        Ok(PolicyPreview {
+            timeline_count: response.timeline_count,
+            byte_count: response.byte_count,
+            unchecked_timeline_count: response.unchecked_timeline_count,
+        })
     }
 
     async fn run_expiry(

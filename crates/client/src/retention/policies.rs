@@ -1,5 +1,6 @@
 //! Sets and previews retention policies, with a certificate that may change the catalog.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tonic::Status;
 use walbroker_catalog::{Catalog, Change, NodeState, RetentionPolicy, RetentionScope};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{CatalogVersion, NodeId};
-use walbroker_proto::v1::{PreviewPolicyRequest, SetRetentionPolicyResponse};
+use walbroker_proto::v1::{BranchExpiry, PreviewPolicyRequest, PreviewPolicyResponse};
 
 use super::describe_failure;
 use crate::{Client, ClientError};
@@ -19,18 +20,21 @@ use crate::{Client, ClientError};
 const START_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each part of an answer takes some thousand small reads of the store.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
+/// Keeps a request below gRPC's 4 MiB.
+const MAX_BRANCH_EXPIRY_COUNT: usize = 65_536;
 
 /// What would expire at once under a policy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct PolicyPreview {
     pub timeline_count: u64,
     pub byte_count: u64,
-    /// The timelines that are not counted because the store or their page server gave no answer.
+    /// The timelines that are not counted because the store or their page server gave no answer, or
+    /// their replica is unverified.
     pub unchecked_timeline_count: u64,
 }
 
 impl PolicyPreview {
-    pub(crate) fn add_response(mut self, response: SetRetentionPolicyResponse) -> Self {
+    fn add_response(mut self, response: &PreviewPolicyResponse) -> Self {
         self.timeline_count += response.timeline_count;
         self.byte_count += response.byte_count;
         self.unchecked_timeline_count += response.unchecked_timeline_count;
@@ -86,12 +90,16 @@ impl Client {
             .filter(|node| node.role == NodeRole::LogNode && node.state != NodeState::Removed);
         let mut nodes = Vec::from_iter(log_nodes.map(|node| node.id));
         let (mut absent_nodes, mut causes) = (Vec::<NodeId>::new(), Vec::new());
+        let mut branch_expiries = BTreeMap::<String, u64>::new();
         // Replicas are in three racks, so each timeline has a member outside any two.
         while count_racks(&catalog, &absent_nodes) <= 2 {
             let request = PreviewPolicyRequest {
                 scope: Some(scope.into()),
                 policy: policy.map(Into::into),
                 absent_nodes: absent_nodes.iter().map(|node| node.0).collect(),
+                branch_expiries: (branch_expiries.clone().into_iter())
+                    .map(|(timeline, lsn)| BranchExpiry { timeline, lsn })
+                    .collect(),
             };
             let preview = |&node| self.preview_on_node(&catalog, node, request.clone());
             let (results, mut total) = (join_all(nodes.iter().map(preview)).await, Vec::new());
@@ -107,10 +115,27 @@ impl Client {
                     }
                 }
             }
-            if absent_nodes.len() == request.absent_nodes.len() {
-                return Ok(total
-                    .into_iter()
-                    .fold(PolicyPreview::default(), PolicyPreview::add_response));
+            let mut preview =
+                (total.iter()).fold(PolicyPreview::default(), PolicyPreview::add_response);
+            // A branch's expiry releases log of its ancestors, which the next pass counts.
+            let mut is_complete = absent_nodes.len() == request.absent_nodes.len();
+            for expiry in total
+                .into_iter()
+                .flat_map(|response| response.branch_expiries)
+            {
+                match branch_expiries.get(&expiry.timeline) {
+                    Some(&lsn) if lsn >= expiry.lsn => {}
+                    None if branch_expiries.len() == MAX_BRANCH_EXPIRY_COUNT => {
+                        preview.unchecked_timeline_count += 1;
+                    }
+                    _ => {
+                        branch_expiries.insert(expiry.timeline, expiry.lsn);
+                        is_complete = false;
+                    }
+                }
+            }
+            if is_complete {
+                return Ok(preview);
             }
         }
         Err(ClientError::NoAnswer(causes.join("; ")))
@@ -121,7 +146,7 @@ impl Client {
         catalog: &Catalog,
         node: NodeId,
         request: PreviewPolicyRequest,
-    ) -> Result<Vec<SetRetentionPolicyResponse>, Status> {
+    ) -> Result<Vec<PreviewPolicyResponse>, Status> {
         let to_status = |_| Status::unavailable("no answer in time");
         let mut client = self.connect_retention(catalog, node)?;
         let call = timeout(START_TIMEOUT, client.preview_policy(request));

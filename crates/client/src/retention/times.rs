@@ -7,15 +7,19 @@ use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use tokio::time::timeout;
 use tonic::{Code, Status};
-use walbroker_catalog::TimelineSpec;
+use walbroker_catalog::{Branch, TimelineSpec};
 use walbroker_core::{Lsn, TimelineId};
-use walbroker_proto::v1::FindLsnRequest;
+use walbroker_proto::v1::{FindLsnRequest, FindReplicaLsnResponse};
 
 use super::describe_failure;
 use crate::{Client, ClientError};
 
 /// Covers a node's search through a day of commit times.
 const NODE_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long two exact answers that differ wait for the third, which outvotes a clock that was behind.
+const THIRD_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Replicas date a commit by then, and accept a time that is this far in the future.
+const DATING_DELAY_MILLIS: u64 = 900;
 
 /// The result of [`Client::find_lsn`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -43,34 +47,79 @@ impl Client {
         timeline: TimelineId,
         time: SystemTime,
     ) -> Result<TimeLsn, ClientError> {
-        let mut spec = self.find_timeline(timeline).await?;
-        let (catalog, mut max_lsn) = (self.get_catalog_client(), Lsn(u64::MAX));
-        let first_lsn = catalog.get_catalog().get_archive_start_lsn(&spec);
-        // Before its fork, a branch has the log of its source.
-        while let Some(branch) = catalog.get_catalog().get_branch(spec.id)
-            && to_unix_millis(time) < branch.unix_millis
-        {
-            max_lsn = max_lsn.min(branch.fork_lsn);
-            spec = match self.find_timeline(branch.source).await {
+        let _pin = self.pin_timeline(timeline);
+        let spec = self.find_timeline(timeline).await?;
+        let catalog = self.get_catalog_client().get_catalog();
+        // The first readable LSN may have been committed after `time` only if log has expired.
+        let first_lsn = match catalog.has_expired_log(&spec) {
+            true => Lsn(0),
+            false => catalog.get_archive_start_lsn(&spec),
+        };
+        catalog.require_timeline(timeline)?;
+        let (mut answer, mut origin) = self.find_own_lsn(timeline, time).await?;
+        // Until its first own byte, a branch has the log of its source, up to the fork.
+        while let Some(branch) = origin {
+            if self.is_fork_confirmed(&branch, time).await {
+                break;
+            }
+            let source_answer;
+            (source_answer, origin) = match self.find_own_lsn(branch.source, time).await {
                 Err(ClientError::Catalog(_)) => {
-                    let (lsn, is_exact) = (first_lsn.min(max_lsn), false);
+                    let (lsn, is_exact) = (first_lsn.min(answer.lsn), false);
                     return Ok(TimeLsn { lsn, is_exact });
                 }
                 result => result?,
             };
+            if source_answer.lsn < answer.lsn {
+                answer = source_answer;
+            }
         }
-        let answer = self.query_members(&spec, time).await?;
-        Ok(TimeLsn {
-            lsn: answer.lsn.min(max_lsn),
-            is_exact: answer.is_exact || answer.lsn >= max_lsn,
-        })
+        Ok(answer)
     }
 
+    /// Returns whether `time` directly follows the creation of `branch`, when the replicas have not dated
+    /// its last byte yet. The creator's clock then decides, if the source shows that it was right.
+    async fn is_fork_confirmed(&self, branch: &Branch, time: SystemTime) -> bool {
+        let end_millis = branch.unix_millis.saturating_add(DATING_DELAY_MILLIS);
+        if !(branch.unix_millis..end_millis).contains(&to_unix_millis(time)) {
+            return false;
+        }
+        let end_time = SystemTime::UNIX_EPOCH + Duration::from_millis(end_millis);
+        let result = self.find_own_lsn(branch.source, end_time).await;
+        result.is_ok_and(|(answer, origin)| answer.lsn >= branch.fork_lsn && origin.is_none())
+    }
+
+    /// Returns the answer of the members of `timeline`. With its origin, that answer is the fork, which
+    /// may have been committed after `time`.
+    async fn find_own_lsn(
+        &self,
+        timeline: TimelineId,
+        time: SystemTime,
+    ) -> Result<(TimeLsn, Option<Branch>), ClientError> {
+        let _pin = self.pin_timeline(timeline);
+        self.find_timeline(timeline).await?;
+        let catalog = self.get_catalog_client().get_catalog();
+        let spec = catalog.require_timeline(timeline)?;
+        let responses = self.query_members(&spec, time).await?;
+        let mut answer = combine_responses(&responses);
+        // An idle timeline's whole log can be older than every sample.
+        answer.is_exact =
+            answer.is_exact || self.get_reader().get_commit_lsn(timeline).await? == answer.lsn;
+        let origin = catalog.get_branch(timeline).filter(|branch| {
+            // Neither suffices: the creator's clock may be wrong, and windows of 0.6.0 date no creation.
+            let has_started = to_unix_millis(time) >= branch.unix_millis
+                && responses.iter().any(|response| response.has_started);
+            answer.lsn <= branch.fork_lsn && !has_started
+        });
+        Ok((answer, origin))
+    }
+
+    /// Returns at least one response.
     async fn query_members(
         &self,
         spec: &TimelineSpec,
         time: SystemTime,
-    ) -> Result<TimeLsn, ClientError> {
+    ) -> Result<Vec<FindReplicaLsnResponse>, ClientError> {
         let timeline = spec.id;
         let catalog = &self.get_catalog_client().get_catalog();
         let query_node = |node| async move {
@@ -90,20 +139,23 @@ impl Client {
             )
         };
         let mut calls = FuturesUnordered::from_iter(spec.membership.members.map(query_node));
-        let (mut lsn, mut exact_count, mut failures) = (None, 0, Vec::new());
-        // Each commit has reached one of any two members.
-        while exact_count < 2
-            && let Some((node, result)) = calls.next().await
-        {
-            match result {
-                Ok(response) => {
-                    lsn = lsn.max(Some(Lsn(response.get_ref().lsn)));
-                    exact_count += usize::from(response.get_ref().is_exact);
-                }
-                Err(status) => failures.push((node, status)),
+        let (mut responses, mut failures) = (Vec::new(), Vec::new());
+        loop {
+            let next_call = match list_exact_lsns(&responses)[..] {
+                [first, second] if first == second => break,
+                [_, _] => timeout(THIRD_ANSWER_TIMEOUT, calls.next())
+                    .await
+                    .ok()
+                    .flatten(),
+                _ => calls.next().await,
+            };
+            match next_call {
+                Some((_, Ok(response))) => responses.push(response.into_inner()),
+                Some((node, Err(status))) => failures.push((node, status)),
+                None => break,
             }
         }
-        let Some(lsn) = lsn else {
+        if responses.is_empty() {
             let has_code = |code| failures.iter().any(|(_, status)| status.code() == code);
             if has_code(Code::OutOfRange) {
                 return Err(ClientError::FutureTime);
@@ -115,9 +167,47 @@ impl Client {
                 .into_iter()
                 .map(|(node, status)| describe_failure(node, status));
             return Err(ClientError::NoAnswer(Vec::from_iter(causes).join("; ")));
-        };
-        // An idle timeline's whole log can be older than every sample.
-        let is_exact = exact_count >= 2 || self.get_reader().get_commit_lsn(timeline).await? == lsn;
-        Ok(TimeLsn { lsn, is_exact })
+        }
+        Ok(responses)
+    }
+}
+
+/// Returns the LSNs of the exact `responses`, in ascending order.
+fn list_exact_lsns(responses: &[FindReplicaLsnResponse]) -> Vec<u64> {
+    let exact_responses = responses.iter().filter(|response| response.is_exact);
+    let mut lsns = Vec::from_iter(exact_responses.map(|response| response.lsn));
+    lsns.sort_unstable();
+    lsns
+}
+
+/// Each commit has reached one of any two members, so the two lowest exact answers cover the log. A
+/// higher one can only add the last second, or the error of its clock.
+fn combine_responses(responses: &[FindReplicaLsnResponse]) -> TimeLsn {
+    let exact_lsn = list_exact_lsns(responses).get(1).copied();
+    let lsn = exact_lsn.or(responses.iter().map(|response| response.lsn).max());
+    TimeLsn {
+        lsn: Lsn(lsn.unwrap_or_default()),
+        is_exact: exact_lsn.is_some(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn third_answer_does_not_raise_two_exact_ones() {
+        for (answers, lsn, is_exact) in [
+            ([(900, true), (100, true), (100, true)], Lsn(100), true),
+            ([(900, false), (50, true), (100, true)], Lsn(100), true),
+            ([(100, false), (50, true), (0, false)], Lsn(100), false),
+        ] {
+            let responses = answers.map(|(lsn, is_exact)| FindReplicaLsnResponse {
+                lsn,
+                is_exact,
+                has_started: true,
+            });
+            assert_eq!(combine_responses(&responses), TimeLsn { lsn, is_exact });
+        }
     }
 }

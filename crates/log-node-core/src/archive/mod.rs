@@ -1,6 +1,6 @@
 //! Uploads, comparisons with the store, partial segments and trimming.
 
-mod commit_samples;
+pub(crate) mod commit_samples;
 pub(crate) mod comparison;
 mod expiry;
 pub(crate) mod holds;

@@ -299,6 +299,7 @@ impl LogNode {
                 let mut may_discard = true;
                 if catalog.get_timeline(timeline).is_some() {
                     self.replicas.update_replica(timeline, |replica| {
+                        replica.sample_removal(context);
                         may_discard = replica.prepare_removal(context)
                     });
                 }
@@ -330,6 +331,9 @@ impl LogNode {
 
     fn create_replica(&mut self, spec: &TimelineSpec, consumer_node: Option<NodeId>) {
         let cause = self.outdated.find_unverified_cause();
+        if cause.is_none() {
+            self.context.commit_samples.sample_creation(spec);
+        }
         if cause.is_none() && self.create_idle_replica(spec, self.outdated.is_unverified_start) {
             return;
         }

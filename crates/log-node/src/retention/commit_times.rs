@@ -1,9 +1,7 @@
-//! Stores the node's [`TimeWindow`]s, and searches them.
+//! The driver of the node's [`TimeRecord`], and the search of its windows.
 
-use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use futures::stream::FuturesUnordered;
@@ -14,27 +12,25 @@ use walbroker_core::progress::CommitSample;
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_remote_store::{RemoteStore, StoreError};
 use walbroker_retention_core::{
-    CommitSeries, LsnAtTime, SegmentSearch, TimeWindow, find_later_window, find_lsn,
+    CommitSeries, LsnAtTime, RecentSeries, SegmentSearch, StoreTask, TimeRecord, find_later_window,
+    find_lsn,
 };
 
 use super::Retention;
 
-/// A crash loses this much of one node's samples, and a search reads one object per window.
-const WINDOW_DURATION: Duration = Duration::from_secs(300);
 const HISTORY_DURATION: Duration = Duration::from_secs(24 * 3600);
-/// A longer outage of the store loses the oldest.
-const MAX_UNSTORED_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// How long the last window delays the exit.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_PARALLEL_READS: usize = 16;
-
-/// The period of each window in memory, with one timeline's series.
-type RecentSeries = Vec<(Range<u64>, Option<CommitSeries>)>;
+/// A longer pause between the readings of two clocks could pass for a step.
+const MAX_READING_DURATION: Duration = Duration::from_millis(50);
 
 pub(super) enum TimeMessage {
-    /// The samples that precede this Unix time in milliseconds.
-    Samples(u64, Vec<CommitSample>),
+    /// The samples that precede this result of [`read_clocks`].
+    Samples((u64, Instant), Vec<CommitSample>),
+    /// A timeline was repaired before the last samples.
+    Repair,
     Lookup(TimelineId, oneshot::Sender<RecentSeries>),
     Stop,
 }
@@ -44,80 +40,81 @@ pub(super) fn get_unix_millis() -> u64 {
     duration.as_millis() as u64
 }
 
-/// Returns after [`TimeMessage::Stop`].
+/// Returns the Unix time in milliseconds, and the monotonic time of the same moment.
+pub(super) fn read_clocks() -> (u64, Instant) {
+    loop {
+        let (instant, unix_millis) = (Instant::now(), get_unix_millis());
+        if instant.elapsed() <= MAX_READING_DURATION {
+            return (unix_millis, instant);
+        }
+    }
+}
+
+/// Returns after [`TimeMessage::Stop`]. The first samples start the record.
 pub(super) async fn record_commit_times(
     store: RemoteStore,
     node: NodeId,
     mut messages: mpsc::UnboundedReceiver<TimeMessage>,
 ) {
-    let (mut window, mut unstored) = (TimeWindow::new(get_unix_millis()), VecDeque::new());
-    let mut writes = FuturesUnordered::new();
+    let Some(TimeMessage::Samples((unix_millis, start_time), _)) = messages.recv().await else {
+        return;
+    };
+    let (mut record, mut tasks) = (TimeRecord::new(unix_millis, 0), FuturesUnordered::new());
     loop {
-        if writes.is_empty() {
-            let write = |window: &Arc<TimeWindow>| store_window(&store, node, window.clone());
-            writes.extend(unstored.front().map(write));
+        if tasks.is_empty() {
+            let task = record.iter_tasks().next();
+            tasks.extend(task.map(|task| attempt_task(&store, node, task)));
         }
         let message = tokio::select! {
-            Some(period) = writes.next() => {
-                unstored.retain(|window: &Arc<TimeWindow>| Some(&window.period) != Option::as_ref(&period));
+            Some(task) = tasks.next() => {
+                task.inspect(|task| record.finish_task(task));
                 continue;
             }
             message = messages.recv() => message.unwrap_or(TimeMessage::Stop),
         };
         match message {
-            TimeMessage::Samples(unix_millis, samples) => {
-                window.add_samples(unix_millis, &samples);
-                let Range { start, end } = window.period;
-                if Duration::from_millis(end - start) >= WINDOW_DURATION
-                    && !window.series.is_empty()
-                {
-                    unstored.push_back(Arc::new(std::mem::replace(
-                        &mut window,
-                        TimeWindow::new(end),
-                    )));
-                    unstored.drain(..unstored.len().saturating_sub(MAX_UNSTORED_COUNT));
-                }
+            TimeMessage::Samples((unix_millis, time), samples) => {
+                let monotonic_millis = (time - start_time).as_millis() as u64;
+                record.add_samples(unix_millis, monotonic_millis, &samples);
             }
+            TimeMessage::Repair => record.discard_windows(),
             TimeMessage::Lookup(timeline, reply) => {
-                let windows = unstored.iter().map(Arc::as_ref).chain([&window]);
-                let get_series = |window: &TimeWindow| {
-                    (window.period.clone(), window.series.get(&timeline).cloned())
-                };
-                _ = reply.send(windows.map(get_series).collect());
+                _ = reply.send(record.get_recent_series(timeline));
             }
             TimeMessage::Stop => break,
         }
     }
-    unstored.extend((!window.series.is_empty()).then(|| Arc::new(window)));
-    let writes = unstored
-        .into_iter()
-        .map(|window| store.write_time_window(node, window));
-    _ = tokio::time::timeout(STOP_TIMEOUT, future::join_all(writes)).await;
+    record.finish_record();
+    let tasks = record.iter_tasks().map(|task| run_task(&store, node, task));
+    _ = tokio::time::timeout(STOP_TIMEOUT, future::join_all(tasks)).await;
 }
 
-/// Returns the period of `window` once it is stored, and deletes the old ones.
-async fn store_window(
-    store: &RemoteStore,
-    node: NodeId,
-    window: Arc<TimeWindow>,
-) -> Option<Range<u64>> {
-    let period = window.period.clone();
-    if let Err(error) = store.write_time_window(node, window).await {
+async fn run_task(store: &RemoteStore, node: NodeId, task: StoreTask) -> Result<(), StoreError> {
+    match task {
+        StoreTask::DeleteAllWindows => store.delete_time_windows(node, u64::MAX).await,
+        StoreTask::WriteWindow(window) => store.write_time_window(node, window).await,
+    }
+}
+
+/// Returns `task` if it has succeeded. After a write, it deletes the old windows.
+async fn attempt_task(store: &RemoteStore, node: NodeId, task: StoreTask) -> Option<StoreTask> {
+    if let Err(error) = run_task(store, node, task.clone()).await {
         tracing::warn!(%error, "cannot store commit times");
         tokio::time::sleep(RETRY_DELAY).await;
         return None;
     }
-    let oldest_millis = period
-        .end
-        .saturating_sub(HISTORY_DURATION.as_millis() as u64);
-    if let Err(error) = store.delete_time_windows(node, oldest_millis).await {
-        tracing::warn!(%error, "cannot delete old commit times");
+    if let StoreTask::WriteWindow(window) = &task {
+        let oldest_millis = (window.period.end).saturating_sub(HISTORY_DURATION.as_millis() as u64);
+        if let Err(error) = store.delete_time_windows(node, oldest_millis).await {
+            tracing::warn!(%error, "cannot delete old commit times");
+        }
     }
-    Some(period)
+    Some(task)
 }
 
 impl Retention {
-    /// Returns the commit LSN of this node's replica at `unix_millis`.
+    /// Returns the commit LSN of this node's replica at `unix_millis`. It is below `start_lsn` unless
+    /// the replica is known to have existed by then.
     pub(super) async fn find_replica_lsn(
         &self,
         spec: TimelineSpec,
@@ -134,7 +131,10 @@ impl Retention {
         _ = self.times.send(TimeMessage::Lookup(spec.id, sender));
         let recent_series = receiver.await.context("the node is stopping")?;
         let search = async |stored_periods: Vec<Range<u64>>| {
-            let recent_periods = recent_series.iter().map(|(period, _)| period.clone());
+            let recent_periods = recent_series
+                .windows
+                .iter()
+                .map(|(period, _)| period.clone());
             let periods = Vec::from_iter(stored_periods.iter().cloned().chain(recent_periods));
             let find_series =
                 |indexes| self.find_series(spec.id, &stored_periods, &recent_series, indexes);
@@ -151,30 +151,26 @@ impl Retention {
         };
         // The last minutes need no store.
         let (store, mut answer) = (self.catalog.get_store(), search(Vec::new()).await?);
-        if !answer.is_exact {
-            let mut stored_periods = store.list_time_windows(self.node).await?;
-            stored_periods.retain(|period| period.start < recent_series[0].0.start);
-            answer = search(stored_periods).await?;
+        if !answer.is_exact && recent_series.is_store_valid {
+            let stored_periods = store.list_time_windows(self.node).await?;
+            answer = search(recent_series.select_stored_periods(&stored_periods)).await?;
         }
         if !answer.is_exact {
             let catalog = self.catalog.get_catalog();
             let first_segment = catalog.get_first_own_segment(&spec);
             let segments = first_segment..spec.segment_size.get_index(progress.uploaded_lsn);
-            // A store whose clock is behind dates a segment before its commit.
-            let lag_seconds = if segments.is_empty() {
-                0
-            } else {
-                store.read_clock_lag(self.node).await?
+            // A read-only store refuses the probe, which only segments without an upload time need.
+            let lag_seconds = match segments.is_empty() {
+                true => None,
+                false => (store.read_clocks(self.node).await.ok()).map(|it| it.lag_seconds + 1),
             };
-            let unix_seconds = (unix_millis / 1000).saturating_sub(lag_seconds);
-            let mut search = SegmentSearch::new(segments, unix_seconds);
-            store.search_segments(&catalog, &spec, &mut search).await?;
+            let mut search = SegmentSearch::new(segments, unix_millis / 1000);
+            (store.search_segments(&catalog, &spec, lag_seconds, &mut search)).await?;
             if search.get_old_end() > first_segment {
                 let range = spec.segment_size.get_range(search.get_old_end());
                 answer.lsn = answer.lsn.max(range.start);
             }
         }
-        answer.lsn = answer.lsn.max(spec.start_lsn);
         Ok(answer)
     }
 
@@ -194,7 +190,9 @@ impl Retention {
                         .read_commit_series(self.node, period, timeline)
                         .await?
                 }
-                None => recent_series[index - stored_periods.len()].1.clone(),
+                None => recent_series.windows[index - stored_periods.len()]
+                    .1
+                    .clone(),
             };
             Ok(series.map(|series| (index, series)))
         };

@@ -35,6 +35,8 @@ pub(super) struct Round {
     checks: Vec<AgeCheck>,
     /// The timelines about which the store or the page server gave no answer.
     pub(super) failed_timelines: Vec<TimelineId>,
+    /// Those whose replica may lack uploads, of which it can learn without an event.
+    pub(super) unverified_timelines: Vec<TimelineId>,
 }
 
 impl Retention {
@@ -111,6 +113,7 @@ impl Retention {
         let retries = round
             .failed_timelines
             .iter()
+            .chain(&round.unverified_timelines)
             .map(|&timeline| (timeline, RETRY_DELAY));
         Ok(round
             .checks
@@ -136,19 +139,21 @@ impl Retention {
         let mut entries = entries.context("the node is stopping")?;
         let (store, mut round) = (self.catalog.get_store(), Round::default());
         entries.retain(|(spec, _, progress)| {
+            let is_verified = progress.is_some_and(|progress| progress.is_verified);
+            (round.unverified_timelines).extend((!is_verified).then_some(spec.id));
             progress.is_some_and(|progress| AgeCheck::is_needed(catalog, spec, &progress))
         });
         if entries.is_empty() {
             return Ok(round);
         }
-        let unix_seconds = store.read_earliest_time(self.node).await?;
+        let clocks = store.read_clocks(self.node).await?;
         let wal_reads = &Semaphore::new(MAX_PARALLEL_WAL_READS);
         let searches = stream::iter(entries).map(|(spec, age, progress)| async move {
             let progress = progress.unwrap_or_default();
-            let mut check = AgeCheck::new(catalog, spec, &progress, age, unix_seconds);
+            let mut check = AgeCheck::new(catalog, spec, &progress, age, clocks.unix_seconds);
             let result = async {
                 store
-                    .search_segments(catalog, &spec, &mut check.search)
+                    .search_segments(catalog, &spec, Some(clocks.lag_seconds), &mut check.search)
                     .await?;
                 if spec.is_postgres() && check.has_old_segment(catalog) {
                     let _permit = wal_reads.acquire().await?;

@@ -14,7 +14,7 @@ use walbroker_proto::Transport;
 use walbroker_proto::v1::retention_server::RetentionServer;
 use walbroker_remote_store::CatalogClient;
 
-use self::commit_times::{TimeMessage, get_unix_millis, record_commit_times};
+use self::commit_times::{TimeMessage, read_clocks, record_commit_times};
 use self::service::RetentionService;
 use crate::queries::{NodeQueries, Query};
 
@@ -81,7 +81,10 @@ impl RetentionHooks {
         let samples = node.take_commit_samples();
         _ = self
             .times
-            .send(TimeMessage::Samples(get_unix_millis(), samples));
+            .send(TimeMessage::Samples(read_clocks(), samples));
+        if node.take_repair_flag() {
+            _ = self.times.send(TimeMessage::Repair);
+        }
         let queries = std::iter::from_fn(|| self.query_receiver.try_recv().ok());
         for query in queries.take(Self::MAX_QUERY_COUNT) {
             query(node);

@@ -1,5 +1,6 @@
 //! The server side of the `Retention` service.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +10,10 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 use walbroker_catalog::{Catalog, Change, RetentionScope, TimelineSpec};
-use walbroker_core::NodeId;
+use walbroker_core::{Lsn, NodeId};
 use walbroker_proto::v1::{
-    FindLsnRequest, FindLsnResponse, PreviewPolicyRequest, SetRetentionPolicyResponse,
-    retention_server,
+    BranchExpiry, FindLsnRequest, FindReplicaLsnResponse, PreviewPolicyRequest,
+    PreviewPolicyResponse, retention_server,
 };
 use walbroker_proto::{Identity, retention::parse_scope};
 
@@ -72,17 +73,29 @@ impl Retention {
         self,
         catalog: Arc<Catalog>,
         timelines: Vec<(TimelineSpec, Duration)>,
-    ) -> Result<SetRetentionPolicyResponse, Status> {
+    ) -> Result<PreviewPolicyResponse, Status> {
         let round = self.check_timelines(&catalog, timelines).await;
         let round = round.map_err(convert_error)?;
-        let mut response = SetRetentionPolicyResponse {
-            unchecked_timeline_count: round.failed_timelines.len() as u64,
-            ..SetRetentionPolicyResponse::default()
+        let unchecked_timelines = round
+            .failed_timelines
+            .iter()
+            .chain(&round.unverified_timelines);
+        let mut response = PreviewPolicyResponse {
+            unchecked_timeline_count: BTreeSet::from_iter(unchecked_timelines).len() as u64,
+            ..PreviewPolicyResponse::default()
         };
         for expiry in round.expiries {
             if let Some(spec) = catalog.get_timeline(expiry.timeline) {
                 response.timeline_count += 1;
                 response.byte_count += expiry.lsn - catalog.get_archive_start_lsn(&spec);
+                let branch = catalog.get_branch(spec.id);
+                let branch = branch.filter(|it| catalog.get_archive_start_lsn(&spec) < it.fork_lsn);
+                response
+                    .branch_expiries
+                    .extend(branch.map(|branch| BranchExpiry {
+                        timeline: spec.id.to_string(),
+                        lsn: expiry.lsn.min(branch.fork_lsn).0,
+                    }));
             }
         }
         Ok(response)
@@ -95,7 +108,7 @@ fn convert_error(error: impl Into<anyhow::Error>) -> Status {
 
 #[tonic::async_trait]
 impl retention_server::Retention for RetentionService {
-    type PreviewPolicyStream = BoxStream<'static, Result<SetRetentionPolicyResponse, Status>>;
+    type PreviewPolicyStream = BoxStream<'static, Result<PreviewPolicyResponse, Status>>;
 
     async fn preview_policy(
         &self,
@@ -110,7 +123,17 @@ impl retention_server::Retention for RetentionService {
         catalog
             .apply_changes([Change::SetRetentionPolicy { scope, policy }])
             .map_err(|error| Status::failed_precondition(error.to_string()))?;
+        let parse_expiry =
+            |expiry: &BranchExpiry| Some((expiry.timeline.parse().ok()?, expiry.lsn));
+        let expiries: Vec<_> = (request.branch_expiries.iter().map(parse_expiry))
+            .collect::<Option<_>>()
+            .ok_or_else(|| {
+                Status::invalid_argument("branch_expiries has an invalid timeline id")
+            })?;
         let listing = spawn_blocking(move || {
+            for (timeline, lsn) in expiries {
+                catalog.assume_branch_expiry(timeline, Lsn(lsn));
+            }
             let timelines =
                 list_own_timelines(&catalog, scope, retention.node, &request.absent_nodes);
             let rounds = timelines.chunks(MAX_TIMELINES_PER_ROUND).map(<[_]>::to_vec);
@@ -128,7 +151,7 @@ impl retention_server::Retention for RetentionService {
     async fn find_replica_lsn(
         &self,
         request: Request<FindLsnRequest>,
-    ) -> Result<Response<FindLsnResponse>, Status> {
+    ) -> Result<Response<FindReplicaLsnResponse>, Status> {
         self.authorize_caller(&request)?;
         let FindLsnRequest {
             timeline,
@@ -150,9 +173,10 @@ impl retention_server::Retention for RetentionService {
         tokio::time::sleep(future_duration).await;
         let answer = self.retention.find_replica_lsn(spec, unix_millis).await;
         let answer = answer.map_err(convert_error)?;
-        Ok(Response::new(FindLsnResponse {
-            lsn: answer.lsn.0,
+        Ok(Response::new(FindReplicaLsnResponse {
+            lsn: answer.lsn.max(spec.start_lsn).0,
             is_exact: answer.is_exact,
+            has_started: answer.lsn >= spec.start_lsn,
         }))
     }
 }

@@ -3,6 +3,7 @@
 mod adoption;
 mod branches;
 mod changed_copies;
+mod commit_times;
 mod comparison;
 mod compression;
 mod conflicting_changes;

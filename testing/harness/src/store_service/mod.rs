@@ -182,6 +182,17 @@ impl StoreService {
         Ok(())
     }
 
+    /// Dates an object earlier by `lag`, as if the store's clock had been behind at its upload.
+    pub fn backdate_object(&self, key: &str, lag: std::time::Duration) -> io::Result<()> {
+        let objects = &self.state.objects;
+        let object = objects.get_object(key).ok_or(io::ErrorKind::NotFound)?;
+        let data = Vec::from(object.read_range(0..object.byte_count)?);
+        let mut copy = objects.create_object(data, object.content_hash, object.metadata.clone())?;
+        copy.creation_time = object.creation_time - lag;
+        objects.insert_object(key, copy, false);
+        Ok(())
+    }
+
     /// Removes the metadata `name` of an object, and returns whether it had any of that name.
     pub fn remove_metadata(&self, key: &str, name: &str) -> io::Result<bool> {
         let objects = &self.state.objects;

@@ -9,7 +9,7 @@ use walbroker_core::Lsn;
 
 use super::retention::{create_log, expect_failure_reason, start_consumer, to_lsn};
 use super::*;
-use crate::support::{expect_failure, expect_success};
+use crate::support::{expect_failure, expect_success, wait_until};
 
 fn build_request(parent: TimelineId, point: ForkPoint) -> BranchRequest {
     BranchRequest::new(rand::random::<u128>().into(), parent, point)
@@ -99,7 +99,17 @@ async fn repeated_call_returns_the_branch_even_after_the_parents_deletion() {
     let cluster = start_cluster().await;
     let (parent, content) = create_log(&cluster, None, 1).await;
     let client = create_client(&cluster, Identity::Provisioner);
-    let time = ForkPoint::Time(SystemTime::now());
+    // A late replica makes a time inexact, which a branch refuses.
+    let (tenant, time) = (
+        create_client(&cluster, WRITER),
+        std::cell::Cell::new(SystemTime::now()),
+    );
+    wait_until("the time has an exact LSN", async || {
+        time.set(SystemTime::now());
+        (tenant.find_lsn(parent, time.get()).await).is_ok_and(|answer| answer.is_exact)
+    })
+    .await;
+    let time = ForkPoint::Time(time.get());
     let requests =
         [ForkPoint::End, ForkPoint::Lsn(Lsn(7)), time].map(|it| build_request(parent, it));
     let mut fork_lsns = Vec::new();
@@ -258,9 +268,10 @@ async fn time_before_a_branchs_creation_is_looked_up_in_its_parent() {
     let answer = client.find_lsn(child.timeline, SystemTime::now()).await;
     assert_eq!(answer.unwrap().lsn, fork_lsn);
     let grandchild = build_request(child.timeline, ForkPoint::Time(time));
-    let branch = client.create_branch(grandchild).await.unwrap();
     let expected_lsn = Lsn(content.len() as u64);
-    assert!(
-        branch.fork_lsn <= expected_lsn && (branch.fork_lsn == expected_lsn || !branch.is_exact)
-    );
+    match client.create_branch(grandchild).await {
+        Ok(branch) => assert_eq!(branch.fork_lsn, expected_lsn),
+        // The replicas were late, so the answer is inexact.
+        result => assert!(expect_failure_reason(result, Reason::Refused).unwrap() <= expected_lsn),
+    }
 }

@@ -242,6 +242,43 @@ async fn request_above_the_limit_is_refused_with_its_size() {
 }
 
 #[tokio::test]
+async fn gateway_keeps_a_branchs_ancestor_during_a_search_by_time() {
+    let mut cluster = start_one_gateway(&["--max-idle-timelines=2", "--timeout=3s"], &[]).await;
+    let timelines = create_timelines(&cluster, TENANT, 100).await;
+    let (time, client) = (
+        std::time::SystemTime::now(),
+        create_client(&cluster, WRITER),
+    );
+    let writer = client.open_writer(timelines[0]).await.unwrap();
+    writer.append("a").await.unwrap();
+    drop(writer);
+    let arguments = ["timeline", "branch", &timelines[0].to_string()];
+    let branch = cluster.run_command(&arguments).await.trim().to_owned();
+    // The search then waits for a quorum, while the other lookups cause evictions.
+    for name in [2, 3].map(|id| NodeName::LogNode(NodeId(id))) {
+        cluster.get_node_mut(name).kill_process().unwrap();
+    }
+    let mut stub = connect_stub(&cluster, 1, WRITER);
+    let request = walbroker_proto::v1::FindLsnRequest {
+        timeline: branch,
+        unix_millis: time
+            .duration_since(std::time::UNIX_EPOCH)
+            .unwrap()
+            .as_millis() as u64,
+    };
+    let lookups = timelines[1..].iter().map(async |timeline| {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let timeline = timeline.to_string();
+        let mut stub = connect_stub(&cluster, 1, WRITER);
+        _ = stub
+            .describe_timeline(DescribeTimelineRequest { timeline })
+            .await;
+    });
+    let (result, _) = tokio::join!(stub.find_lsn(request), futures::future::join_all(lookups));
+    assert_eq!(result.unwrap_err().code(), Code::Unavailable);
+}
+
+#[tokio::test]
 async fn gateway_forgets_unused_timelines_but_not_those_of_a_writer_or_a_subscriber() {
     let cluster = start_one_gateway(&["--max-idle-timelines=20"], &[]).await;
     let timelines = create_timelines(&cluster, TENANT, 500).await;
