@@ -175,3 +175,30 @@ fn known_issue_pod_of_the_chart_mounts_the_keys_of_its_whole_role() {
     assert!(template.contains("{{- range $identity := $identities }}\n          - secret:"));
     assert!(template.contains("- {name: tls, mountPath: /etc/walbroker/tls}"));
 }
+
+fn read_chart_templates() -> String {
+    let entries = std::fs::read_dir(get_example_path("helm/walbroker/templates")).unwrap();
+    let read_template = |entry: std::fs::DirEntry| std::fs::read_to_string(entry.path()).unwrap();
+    entries.flatten().map(read_template).collect()
+}
+
+/// With this policy, a StatefulSet's rollout waits only for pods with higher ordinals.
+#[test]
+fn known_issue_chart_rolls_out_beside_an_unready_pod() {
+    let templates = read_chart_templates();
+    assert!(templates.contains("podManagementPolicy: Parallel"));
+    assert!(!templates.contains("OnDelete") && !templates.contains("pre-upgrade"));
+}
+
+#[tokio::test]
+async fn known_issue_chart_gives_a_new_pod_the_id_of_a_removed_node() {
+    let templates = read_chart_templates();
+    assert!(templates.contains("pod-index") && templates.contains("--id=$(NODE_ID)"));
+    let mut cluster = TestCluster::start(|settings| settings.log_node_count = 4).await;
+    cluster.run_command(&["node", "remove", "4"]).await;
+    let node = cluster.get_node_mut(NodeName::LogNode(NodeId(4)));
+    // A removed node may have exited by itself.
+    _ = node.kill_process();
+    node.wipe_disk().unwrap();
+    expect_failure(node.build_command(), "its id cannot be used again").await;
+}

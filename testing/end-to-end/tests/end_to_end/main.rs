@@ -28,6 +28,7 @@ mod log_bench;
 mod log_client;
 mod main_job;
 mod memory;
+mod name_service;
 mod node_identity;
 mod partial_links;
 mod recovery;
