@@ -199,6 +199,22 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_certificate_outside_the_trust_path_decides_the_expiry() {
+        let [old_root, new_root] = [2020, 2040].map(|year| {
+            let mut parameters = CertificateParams::default();
+            parameters.not_after = date_time_ymd(year, 1, 1);
+            CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
+        });
+        let key = KeyPair::generate().unwrap();
+        let leaf = CertificateParams::default().signed_by(&key, &new_root);
+        let chain = [leaf.unwrap().into(), old_root.der().clone()];
+        assert_eq!(
+            find_expiry(&chain, new_root.pem().as_bytes()),
+            Some(date_time_ymd(2020, 1, 1).unix_timestamp())
+        );
+    }
+
+    #[test]
     fn second_authority_does_not_hide_the_expiry_of_the_issuer() {
         let years = [2030, 2040];
         let authorities = years.map(|year| {
