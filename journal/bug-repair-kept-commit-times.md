@@ -8,7 +8,7 @@
 
 **Fix.** Both repair requests make a node discard its windows, and delete the stored ones before it writes another.
 
-**Cost.** The node's other timelines lose its commit times too. A node that crashes before the deletion, or that is no member during the repair and becomes one again within a day, keeps its old windows.
+**Cost.** The node's other timelines lose its commit times too. A node that crashes before the deletion, or that is no member during the repair and becomes one again within a day, keeps its old windows: `known_issue_former_members_keep_commit_times_from_before_a_repair`. A repair counter in the catalog and in each series would end both, with two new formats.
 
 **Test.** `repair_invalidates_the_commit_times_and_keeps_the_expiry_by_age`, `answer_is_right_after_clock_steps_moves_and_repairs`.
 

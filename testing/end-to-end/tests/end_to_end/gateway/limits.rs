@@ -244,11 +244,9 @@ async fn request_above_the_limit_is_refused_with_its_size() {
 #[tokio::test]
 async fn gateway_keeps_a_branchs_ancestor_during_a_search_by_time() {
     let mut cluster = start_one_gateway(&["--max-idle-timelines=2", "--timeout=3s"], &[]).await;
-    let timelines = create_timelines(&cluster, TENANT, 100).await;
-    let (time, client) = (
-        std::time::SystemTime::now(),
-        create_client(&cluster, WRITER),
-    );
+    let timelines = create_timelines(&cluster, TENANT, 20).await;
+    // A writer at the gateway would pin the parent.
+    let (time, client) = (std::time::SystemTime::now(), cluster.connect_client().await);
     let writer = client.open_writer(timelines[0]).await.unwrap();
     writer.append("a").await.unwrap();
     drop(writer);
@@ -266,15 +264,15 @@ async fn gateway_keeps_a_branchs_ancestor_during_a_search_by_time() {
             .unwrap()
             .as_millis() as u64,
     };
-    let lookups = timelines[1..].iter().map(async |timeline| {
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        let timeline = timeline.to_string();
-        let mut stub = connect_stub(&cluster, 1, WRITER);
-        _ = stub
-            .describe_timeline(DescribeTimelineRequest { timeline })
-            .await;
-    });
-    let (result, _) = tokio::join!(stub.find_lsn(request), futures::future::join_all(lookups));
+    let mut other_stub = stub.clone();
+    let lookups = async {
+        for timeline in timelines[1..].iter().map(ToString::to_string) {
+            // The cancellation unpins the timeline.
+            let lookup = other_stub.describe_timeline(DescribeTimelineRequest { timeline });
+            _ = tokio::time::timeout(Duration::from_millis(100), lookup).await;
+        }
+    };
+    let (result, ()) = tokio::join!(stub.find_lsn(request), lookups);
     assert_eq!(result.unwrap_err().code(), Code::Unavailable);
 }
 

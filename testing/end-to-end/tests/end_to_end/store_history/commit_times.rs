@@ -10,6 +10,8 @@ use super::recovery::*;
 use super::retention::*;
 use super::*;
 
+const REPAIR_COMMAND: [&str; 4] = ["timeline", "repair", "--all-empty", "--accept-loss"];
+
 /// Returns a time at which an exact answer covers every earlier append, and no later one.
 async fn take_quiet_time() -> SystemTime {
     tokio::time::sleep(Duration::from_millis(1600)).await;
@@ -56,6 +58,40 @@ async fn create_child(client: &Client, parent: TimelineId) -> TimelineId {
     let request = BranchRequest::new(rand::random::<u128>().into(), parent, ForkPoint::End);
     client.create_branch(request).await.unwrap();
     request.timeline
+}
+
+async fn get_members(client: &Client, timeline: TimelineId) -> [NodeId; 3] {
+    let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
+    catalog.get_timeline(timeline).unwrap().membership.members
+}
+
+async fn run_node_command(cluster: &TestCluster, verb: &str, nodes: &[NodeId]) {
+    for node in nodes {
+        cluster
+            .run_command(&["node", verb, &node.to_string()])
+            .await;
+    }
+}
+
+/// Empties the disks of the common members of `timelines`, after a stop has stored the commit times.
+async fn lose_disks(cluster: &mut TestCluster, client: &Client, timelines: &[TimelineId]) {
+    let members = get_members(client, timelines[0]).await;
+    cluster.stop_nodes().await.unwrap();
+    for node in members {
+        let node = cluster.get_node_mut(NodeName::LogNode(node));
+        node.wipe_disk().unwrap();
+        node.arguments.push("--replace-generation=1".into());
+    }
+    cluster.start_nodes().await.unwrap();
+    for &timeline in timelines {
+        for node in members {
+            wait_until("the replica awaits a repair", async || {
+                let state = client.get_reader().get_replica_state(node, timeline).await;
+                state.is_ok_and(|state| state.alarm.is_some())
+            })
+            .await;
+        }
+    }
 }
 
 fn build_policy(max_age_seconds: u64) -> Option<RetentionPolicy> {
@@ -112,28 +148,17 @@ async fn segments_date_the_log_while_the_store_refuses_the_clock_probe() {
 
 #[tokio::test]
 async fn returned_replicas_do_not_date_the_commits_of_their_absence() {
-    let (mut cluster, client, _service) = start_on_service(6).await;
+    let (cluster, client, _service) = start_on_service(6).await;
     let timeline = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES)
         .await
         .timeline;
     append_bytes(&client, timeline, 1000).await;
-    let get_members = async || {
-        let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
-        catalog.get_timeline(timeline).unwrap().membership.members
-    };
-    let run_node_command = async |cluster: &mut TestCluster, verb: &str, nodes: &[NodeId]| {
-        for node in nodes {
-            cluster
-                .run_command(&["node", verb, &node.to_string()])
-                .await;
-        }
-    };
-    let first_members = get_members().await;
-    run_node_command(&mut cluster, "drain", &first_members).await;
+    let first_members = get_members(&client, timeline).await;
+    run_node_command(&cluster, "drain", &first_members).await;
     let lsn = append_bytes(&client, timeline, 5000).await;
     let time = take_quiet_time().await;
-    run_node_command(&mut cluster, "activate", &first_members).await;
-    run_node_command(&mut cluster, "drain", &get_members().await).await;
+    run_node_command(&cluster, "activate", &first_members).await;
+    run_node_command(&cluster, "drain", &get_members(&client, timeline).await).await;
     expect_lsn(&cluster, timeline, time, lsn).await;
 }
 
@@ -202,23 +227,7 @@ async fn repair_invalidates_the_commit_times_and_keeps_the_expiry_by_age() {
     let (written, idle) = (logs[0].timeline, logs[1].timeline);
     append_bytes(&client, written, 5000).await;
     let time = take_quiet_time().await;
-    // A stop stores the commit times.
-    cluster.stop_nodes().await.unwrap();
-    for name in LOG_NODES {
-        cluster.get_node_mut(name).wipe_disk().unwrap();
-    }
-    (cluster.get_node_mut(LOG_NODES[0]).arguments).push("--replace-generation=1".into());
-    cluster.start_nodes().await.unwrap();
-    for (timeline, node) in [written, idle]
-        .into_iter()
-        .flat_map(|id| [1, 2, 3].map(|node| (id, NodeId(node))))
-    {
-        wait_until("the replica awaits a repair", async || {
-            let state = client.get_reader().get_replica_state(node, timeline).await;
-            state.is_ok_and(|state| state.alarm.is_some())
-        })
-        .await;
-    }
+    lose_disks(&mut cluster, &client, &[written, idle]).await;
     let scope = RetentionScope::Timeline(idle);
     let preview = client
         .preview_retention_policy(scope, build_policy(1))
@@ -227,8 +236,7 @@ async fn repair_invalidates_the_commit_times_and_keeps_the_expiry_by_age() {
     (client.set_retention_policy(scope, build_policy(1)).await).unwrap();
     // The first check finds an empty replica.
     tokio::time::sleep(Duration::from_secs(3)).await;
-    let repair = ["timeline", "repair", "--all-empty", "--accept-loss"];
-    cluster.run_command(&repair).await;
+    cluster.run_command(&REPAIR_COMMAND).await;
     append_bytes(&client, written, 6000).await;
     expect_lsn(&cluster, written, time, to_lsn(3)).await;
     wait_for_sweep(&cluster.get_store_settings(), &logs[1], 2).await;
@@ -253,4 +261,26 @@ async fn preview_counts_the_log_that_the_expiry_of_a_branch_releases() {
         preview.await.unwrap().byte_count == (8 + 3) * SEGMENT_BYTES
     })
     .await;
+}
+
+#[tokio::test]
+async fn known_issue_former_members_keep_commit_times_from_before_a_repair() {
+    let (mut cluster, client, _service) = start_on_service(6).await;
+    let timeline = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES)
+        .await
+        .timeline;
+    let lost_lsn = append_bytes(&client, timeline, 1000).await;
+    let mut time = take_quiet_time().await;
+    while client.find_lsn(timeline, time).await.unwrap().lsn < lost_lsn {
+        time = take_quiet_time().await;
+    }
+    let first_members = get_members(&client, timeline).await;
+    run_node_command(&cluster, "drain", &first_members).await;
+    lose_disks(&mut cluster, &client, &[timeline]).await;
+    cluster.run_command(&REPAIR_COMMAND).await;
+    assert_eq!(append_bytes(&client, timeline, 5000).await, Lsn(5000));
+    run_node_command(&cluster, "activate", &first_members).await;
+    run_node_command(&cluster, "drain", &get_members(&client, timeline).await).await;
+    // No byte of the present log was committed by then.
+    assert_eq!(client.find_lsn(timeline, time).await.unwrap().lsn, lost_lsn);
 }
