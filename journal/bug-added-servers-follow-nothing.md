@@ -7,6 +7,6 @@
   a shard keeps its follower, so that a rack's loss causes no further loads.
 - **Option not taken.** Keeping the first owner unless it has more than its share would make followers depend on timeline counts, and every process caches them until the fleet changes.
 - **Cost.** A move for balance is followed by one more load, on the new follower. In a mixed fleet, 0.6.0 computes the old follower for moved shards, and replays or asks it in vain.
-  A shard's id picks the neighbour, so with few shards per server one of the two can get most: the simulation saw 44 timelines for a mean of 16.
+  Followers are less even where some adjacent servers share a rack and others do not: in such a simulated fleet, one followed 44 timelines for a mean of 16.
 - **Result.** The servers follow 50 to 150 timelines, for a mean of 100 (one run).
 - **Test.** `added_servers_end_an_overload_and_share_the_followed_shards`.

@@ -9,5 +9,5 @@
   It now does while two or more log nodes are silent, because no answer of theirs can be waiting in its sockets.
 - **Cost.** Such a move abandons the owner's pending checkpoint of that shard.
 - **Result.** The shards had moved after 15 s, no timeline was paused after 40 s, and no later read failed (one run, load average 104 on 32 cores).
-- **Tests.** `added_servers_end_an_overload_and_share_the_followed_shards`, `returning_rack_ends_the_overload_of_the_survivors`,
+- **Tests.** `added_servers_take_their_share_from_owners_that_stay_stalled`, `returning_rack_ends_the_overload_of_the_survivors`,
   `overloaded_owner_reports_a_missing_source_while_several_log_nodes_are_silent`.

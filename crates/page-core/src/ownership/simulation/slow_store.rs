@@ -240,6 +240,24 @@ fn returning_rack_ends_the_overload_of_the_survivors() {
     }
 }
 
+/// At half of the needed rate, the checkpoints of the first servers are stalled in every round.
+#[test]
+fn added_servers_take_their_share_from_owners_that_stay_stalled() {
+    let mut fleet = Fleet::new(0, 3);
+    fleet.server_bytes_per_step = SERVER_BYTES_PER_STEP / 2;
+    fleet.run_seconds(100);
+    (3..12).for_each(|index| fleet.simulation.add_server(NodeId(PAGE_SERVER.0 + index)));
+    fleet.run_seconds(120);
+    for (&node, process) in &fleet.simulation.processes {
+        let count = fleet.simulation.head.0.get_owned_timeline_count(node);
+        assert!(
+            (8..=24).contains(&count),
+            "server {node} owns {count} timelines"
+        );
+        assert_eq!(process.checkpoints.paused_shards, BTreeSet::new());
+    }
+}
+
 #[test]
 fn added_servers_end_an_overload_and_share_the_followed_shards() {
     for seed in iter_seeds().step_by(6) {
@@ -255,6 +273,12 @@ fn added_servers_end_an_overload_and_share_the_followed_shards() {
         (3..12).for_each(|index| fleet.simulation.add_server(NodeId(PAGE_SERVER.0 + index)));
         fleet.check_recovery();
         let Version(catalog, shards) = &*fleet.simulation.head;
+        // The last server and the first three are adjacent and share a rack, so their followers are further away.
+        let added_ids = PAGE_SERVER.0 + 3..PAGE_SERVER.0 + 11;
+        for servers in shards.values().filter(|it| added_ids.contains(&it.owner.0)) {
+            let distance = servers.owner.0.abs_diff(servers.follower.unwrap().0);
+            assert_eq!(distance, 1, "seed {seed}: {servers:?}");
+        }
         for &node in fleet.simulation.processes.keys() {
             let replayed = shards.iter().filter(|(_, servers)| servers.contains(node));
             let count: usize =
