@@ -4,7 +4,6 @@ use anyhow::Context;
 use serde::Serialize;
 use walbroker_client::{Client, ClientSettings, GatewayClient, Transport};
 use walbroker_core::ClusterId;
-use walbroker_health::{Finding, diagnose_certificate};
 use walbroker_proto::v1::gateway_registry_client::GatewayRegistryClient;
 use walbroker_proto::v1::{GatewayReport, ListGatewaysRequest, ListGatewaysResponse};
 
@@ -92,8 +91,6 @@ pub(crate) struct GatewayStatus {
     address: String,
     state: &'static str,
     timeline_count: u64,
-    #[serde(skip)]
-    certificate_seconds: Option<i64>,
 }
 
 impl GatewayStatus {
@@ -105,22 +102,14 @@ impl GatewayStatus {
         let convert_report = |report: GatewayReport| Self {
             id: report.id,
             address: report.address,
-            state: if report.is_silent {
-                "silent"
-            } else {
-                "running"
+            state: match (report.is_silent, report.is_isolated) {
+                (true, _) => "silent",
+                (false, true) => "isolated",
+                (false, false) => "running",
             },
             timeline_count: report.timeline_count,
-            certificate_seconds: report.certificate_seconds,
         };
         reports.map(convert_report).collect()
-    }
-
-    pub(crate) fn diagnose_certificate(&self) -> Option<Finding> {
-        diagnose_certificate(
-            self.certificate_seconds?,
-            &format!("that of gateway {}", self.id),
-        )
     }
 
     /// Returns a table that starts with an empty line, unless there is no gateway.
@@ -131,7 +120,6 @@ impl GatewayStatus {
                 address,
                 state,
                 timeline_count,
-                ..
             } = gateway;
             format!(
                 "{id}\t{}\t{state}\t{timeline_count}",

@@ -124,7 +124,7 @@ pub(crate) async fn diagnose_broker_certificates(
 
 /// Returns whether a finding of a broker concerns its own certificate.
 pub(crate) fn is_broker_certificate(finding: &Finding) -> bool {
-    finding.node.is_none()
+    finding.detail.starts_with("the broker's")
         && (finding.has_cause(Cause::CertificateExpiring)
             || finding.has_cause(Cause::CertificateExpired))
 }

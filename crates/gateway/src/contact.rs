@@ -1,5 +1,7 @@
 //! Notices that the gateway reaches no log node, so that its clients move to another one.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::select_ok;
@@ -9,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use tonic::Status;
 use tonic::transport::Channel;
 use walbroker_client::Client;
+use walbroker_core::RackKey;
 use walbroker_core::progress::NodeRole;
 use walbroker_proto::Identity;
 use walbroker_proto::gateway::{Failure, Reason};
@@ -21,13 +24,20 @@ use crate::service::ResponseStream;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// One node must miss it, and then all nodes. A pause of this process explains only one of the two.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
+/// These probes serve only the health, which must not take a slow node for a cut.
+const RACK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const RACK_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const ISOLATION_REASON: &str = "the gateway reaches no log node";
 
 /// Whether any log node answers. Clones share the state.
 #[derive(Clone, Default)]
 pub(crate) struct Contact {
     is_isolated: watch::Sender<bool>,
+    lacks_quorum: Arc<AtomicBool>,
 }
+
+/// A channel to a log node, and that node's rack.
+type RackChannel = (RackKey, Channel);
 
 impl Contact {
     /// Probes one log node while that answers, and never completes.
@@ -36,12 +46,7 @@ impl Contact {
         readiness.set_wait_reason(Some(ISOLATION_REASON));
         loop {
             sleep(PROBE_INTERVAL).await;
-            if channel.is_some() {
-                channel = probe_channels(channel).await;
-            }
-            if channel.is_none() {
-                channel = probe_channels(create_channels(&client)).await;
-            }
+            channel = find_answering_node(&client, channel, None, PROBE_TIMEOUT).await;
             let is_isolated = channel.is_none();
             let update = |value: &mut bool| std::mem::replace(value, is_isolated) != is_isolated;
             if self.is_isolated.send_if_modified(update) {
@@ -49,6 +54,27 @@ impl Contact {
                 readiness.set_ready(!is_isolated);
             }
         }
+    }
+
+    /// Probes one log node in each of two racks, and never completes.
+    pub(crate) async fn probe_racks(self, client: Client) {
+        let (mut first, mut second) = (None, None);
+        loop {
+            sleep(RACK_PROBE_INTERVAL).await;
+            first = find_answering_node(&client, first, None, RACK_PROBE_TIMEOUT).await;
+            second = match &first {
+                Some((rack, _)) => {
+                    find_answering_node(&client, second, Some(rack), RACK_PROBE_TIMEOUT).await
+                }
+                None => None,
+            };
+            self.lacks_quorum.store(second.is_none(), Relaxed);
+        }
+    }
+
+    /// Returns whether log nodes answer in fewer than two racks, so that no append can commit.
+    pub(crate) fn lacks_quorum(&self) -> bool {
+        self.lacks_quorum.load(Relaxed)
     }
 
     /// Runs `call`, unless the gateway is or becomes isolated.
@@ -87,7 +113,22 @@ impl Contact {
     }
 }
 
-fn create_channels(client: &Client) -> Vec<Channel> {
+/// Returns `previous` while its node answers, and otherwise any that does. It skips `excluded_rack`.
+async fn find_answering_node(
+    client: &Client,
+    previous: Option<RackChannel>,
+    excluded_rack: Option<&RackKey>,
+    probe_timeout: Duration,
+) -> Option<RackChannel> {
+    let is_eligible = |(rack, _): &RackChannel| Some(rack) != excluded_rack;
+    if let Some(channel) = probe_channels(previous.filter(is_eligible), probe_timeout).await {
+        return Some(channel);
+    }
+    let channels = Vec::from_iter(create_channels(client).into_iter().filter(is_eligible));
+    probe_channels(channels, probe_timeout).await
+}
+
+fn create_channels(client: &Client) -> Vec<RackChannel> {
     let (catalog, transport) = (
         client.get_catalog_client().get_catalog(),
         client.get_transport(),
@@ -98,16 +139,19 @@ fn create_channels(client: &Client) -> Vec<Channel> {
     nodes
         .filter_map(|node| {
             let channel = transport.create_lazy_channel(&node.address, Identity::LogNode(node.id));
-            channel.ok()
+            Some((RackKey::new(&node.rack), channel.ok()?))
         })
         .collect()
 }
 
 /// Returns the first of `channels` whose node answers.
-async fn probe_channels(channels: impl IntoIterator<Item = Channel>) -> Option<Channel> {
+async fn probe_channels(
+    channels: impl IntoIterator<Item = RackChannel>,
+    probe_timeout: Duration,
+) -> Option<RackChannel> {
     let probes = Vec::from_iter(channels.into_iter().map(|channel| {
         Box::pin(async {
-            let mut node = NodeClient::new(channel.clone());
+            let mut node = NodeClient::new(channel.1.clone());
             let result = node.identify_process(IdentifyProcessRequest {}).await;
             result.map(|_| channel)
         })
@@ -115,6 +159,6 @@ async fn probe_channels(channels: impl IntoIterator<Item = Channel>) -> Option<C
     if probes.is_empty() {
         return None;
     }
-    let (channel, _) = timeout(PROBE_TIMEOUT, select_ok(probes)).await.ok()?.ok()?;
+    let (channel, _) = timeout(probe_timeout, select_ok(probes)).await.ok()?.ok()?;
     Some(channel)
 }

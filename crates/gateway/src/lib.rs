@@ -90,10 +90,15 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
             context.clone(),
         ));
     }
-    let ingestion = postgres::ingest_databases(settings.clone(), pool_catalog, context.clone());
+    let metrics = Metrics::new(&mut context.metrics.lock());
+    let ingestion = postgres::ingest_databases(
+        settings.clone(),
+        pool_catalog,
+        metrics.ingested_databases.clone(),
+        context.clone(),
+    );
     let databases = postgres::create_service(settings.clone(), transport.clone());
     let lookups = Arc::new(Lookups::new(client.clone(), pins));
-    let metrics = Metrics::new(&mut context.metrics.lock());
     let (mut tasks, stop) = (JoinSet::new(), CancellationToken::new());
     let senders = (0..settings.get_writer_count()).map(|_| {
         let (sender, receiver) = mpsc::unbounded_channel();
@@ -115,7 +120,8 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
             .get_cluster_id()
             .to_string(),
         id: settings.id.0,
-        address: address.to_string(),
+        address: reports::format_address(address),
+        process: rand::random(),
         ..GatewayReport::default()
     };
     let (brokers, catalog) = (
@@ -124,12 +130,21 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     );
     let exchanges = walbroker_service::exchange_revocations(transport.clone(), brokers, catalog);
     let _exchange_task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(exchanges));
-    let send_reports =
-        |broker| reports::send_reports(broker, report.clone(), metrics.clone(), context.clone());
+    let send_reports = |broker| {
+        reports::send_reports(
+            broker,
+            report.clone(),
+            metrics.clone(),
+            contact.clone(),
+            context.clone(),
+        )
+    };
     let reporters = JoinSet::from_iter(settings.brokers.into_iter().map(send_reports));
     let probes = contact
         .clone()
         .probe_nodes(client.clone(), context.readiness.clone());
+    tokio::spawn(shutdown.clone().run_until_cancelled_owned(probes));
+    let probes = contact.clone().probe_racks(client.clone());
     tokio::spawn(shutdown.clone().run_until_cancelled_owned(probes));
     let routes = service::create_routes(client, contact, lookups, writers, metrics, &context);
     let routes = routes.add_service(databases);

@@ -11,6 +11,7 @@ use walbroker_service::add_metric;
 #[derive(Clone)]
 pub(crate) struct Metrics {
     pub(crate) open_timelines: Gauge,
+    pub(crate) ingested_databases: Gauge,
     pub(crate) followed_timelines: Gauge,
     pub(crate) openings: Counter,
     pub(crate) appends: Counter,
@@ -31,6 +32,11 @@ impl Metrics {
                 registry,
                 "open_timelines",
                 "Timelines that this gateway is writing",
+            ),
+            ingested_databases: add_metric(
+                registry,
+                "ingested_databases",
+                "PostgreSQL databases whose WAL it is streaming",
             ),
             followed_timelines: add_metric(
                 registry,

@@ -28,7 +28,8 @@ const MAX_REPORT_COUNT: usize = 4096;
 #[serde(default)]
 pub struct ReportReceipt {
     pub needs_roster: bool,
-    pub needs_groups: bool,
+    /// `None` from a broker of format level 1, which knows no groups.
+    pub needs_groups: Option<bool>,
     pub watched_timelines: Vec<TimelineId>,
 }
 
@@ -82,7 +83,7 @@ impl HealthBoard {
         (self.watched_timelines).retain(|_, time| now - *time < WATCH_DURATION);
         ReportReceipt {
             needs_roster,
-            needs_groups,
+            needs_groups: Some(needs_groups),
             watched_timelines: self.watched_timelines.keys().copied().collect(),
         }
     }

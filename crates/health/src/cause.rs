@@ -102,6 +102,9 @@ define_causes! {
     NoPageServer, "no_page_server", Critical,
     "every page server is down, so reads and trimming are stopped",
     "Start a page server.";
+    NoGateway, "no_gateway", Critical,
+    "no gateway reaches log nodes in two racks, so appends through gateways cannot commit",
+    "Start the log nodes that are down, and check the firewall and the route from the gateways to the log nodes.";
     ReplacementBlocked, "replacement_blocked", Critical,
     "the replicas of dead log nodes cannot be replaced",
     "Start the missing log nodes, or add log nodes with free space outside the surviving replicas' racks.";
@@ -114,6 +117,9 @@ define_causes! {
     GatewaySilent, "gateway_silent", Degraded,
     "a gateway has stopped reporting without a shutdown, so its clients and databases depend on another one",
     "Start it, or check its route to the broker. It needs no state. The finding ends after 10 minutes.";
+    GatewayIsolated, "gateway_isolated", Degraded,
+    "a gateway reaches log nodes in fewer than two racks, so its clients and databases depend on another one",
+    "Check the firewall and the route from that gateway to the log nodes.";
     PeerUnreachable, "peer_unreachable", Degraded,
     "the node does not reach other nodes that run",
     "Check the firewall and the route between these nodes.";
@@ -144,6 +150,9 @@ define_causes! {
     PageCompactionBacklog, "page_compaction_backlog", Degraded,
     "a shard has over 32 runs, so uncached reads are slow and superseded pages stay stored",
     "Check the page server's processors and its bandwidth to the object store, or raise memory_limit.";
+    FollowerLagging, "follower_lagging", Degraded,
+    "the page server is over 10 s behind on a timeline that it follows, so reads would wait if the owner failed",
+    "Check its processors, its memory_limit and its route to the log nodes, or add a page server.";
     CheckpointStalled, "checkpoint_stalled", Degraded,
     "a checkpoint has not committed for a minute, so log nodes cannot trim",
     "Check the page server's access to the object store.";

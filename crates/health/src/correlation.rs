@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use walbroker_core::{Instant, NodeId, RackKey, TimelineId};
 
-use super::{Cause, Finding, HealthBoard, NodeHealth, Probe, Roster};
+use super::{Cause, Finding, HealthBoard, NodeHealth, NodeReport, Probe, Roster};
 
 /// Returns the probes of each node, without the failures that are the prober's fault: it reaches no
 /// other rack, while the node has a link to a third one. One rack can have most of a node's probers.
@@ -70,18 +70,23 @@ pub(super) fn diagnose_links(
     working_nodes.iter().filter_map(diagnose_node).collect()
 }
 
-/// Returns the timelines that every reporting member lists as unconsumed. One replica's word is not
-/// enough, because a consumer streams from only some of them.
-pub(super) fn find_unconsumed_timelines(now: Instant, board: &HealthBoard) -> Vec<TimelineId> {
+/// Returns the timelines that every reporting member, and at least `min_count`, have in the list that
+/// `get_list` selects. One replica's word is not enough, because a consumer streams from only some of them.
+pub(super) fn find_confirmed_timelines(
+    now: Instant,
+    board: &HealthBoard,
+    min_count: usize,
+    get_list: fn(&NodeReport) -> &BTreeMap<TimelineId, [NodeId; 3]>,
+) -> Vec<TimelineId> {
     let mut counts = BTreeMap::<_, usize>::new();
-    for report in board.iter_current_reports(now) {
-        for entry in &report.unconsumed_timelines {
-            *counts.entry(entry).or_default() += 1;
-        }
+    for entry in board.iter_current_reports(now).flat_map(get_list) {
+        *counts.entry(entry).or_default() += 1;
     }
     let is_reporting = |node: &&NodeId| board.get_current_report(now, **node).is_some();
     (counts.into_iter())
-        .filter(|((_, members), count)| *count >= members.iter().filter(is_reporting).count())
+        .filter(|((_, members), count)| {
+            *count >= members.iter().filter(is_reporting).count().max(min_count)
+        })
         .map(|((timeline, _), _)| *timeline)
         .collect()
 }

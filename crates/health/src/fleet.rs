@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use walbroker_core::progress::{NodeLoad, NodeRole, NodeView, TimelineView};
 use walbroker_core::{Instant, Membership, NodeId, RackKey, TimelineId};
 
-use super::correlation::{collect_probes, diagnose_links, find_unconsumed_timelines};
+use super::correlation::{collect_probes, diagnose_links, find_confirmed_timelines};
 use super::groups::{IdleGroup, merge_groups};
 use super::ingestion::{confirm_absences, diagnose_absences};
 use super::process::diagnose_verification;
 use super::report::is_replica_excluded;
-use super::timeline::{count_unknown_replicas, find_quorum_cause};
+use super::timeline::{MIN_UNSTREAMED_COUNT, count_unknown_replicas, find_quorum_cause};
 use super::{
     AbsenceKind, AbsentIngestion, Cause, Diagnosis, Finding, HealthBoard, Probe, Roster,
     RosterEntry,
@@ -157,10 +157,18 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
         let detail = "no node reaches this broker, which may itself be cut off";
         findings.push(Finding::new(Cause::IncompleteView, detail));
     }
-    let unconsumed_timelines = find_unconsumed_timelines(now, board);
-    if let Some(first) = unconsumed_timelines.first() {
-        let detail = format!("such as timeline {first}");
-        findings.push(Finding::new(Cause::ConsumerAbsent, detail));
+    let unconsumed_timelines =
+        find_confirmed_timelines(now, board, 1, |it| &it.unconsumed_timelines);
+    let unstreamed_timelines = find_confirmed_timelines(now, board, MIN_UNSTREAMED_COUNT, |it| {
+        &it.unstreamed_timelines
+    });
+    for (cause, timelines) in [
+        (Cause::ConsumerAbsent, &unconsumed_timelines),
+        (Cause::StreamStalled, &unstreamed_timelines),
+    ] {
+        if let Some(first) = timelines.first() {
+            findings.push(Finding::new(cause, format!("such as timeline {first}")));
+        }
     }
     let entries = board
         .iter_current_reports(now)
@@ -172,6 +180,8 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
     if page_servers.clone().next().is_some()
         && page_servers.clone().all(|entry| is_down(entry.spec.id))
     {
+        // It explains every stalled stream.
+        findings.retain(|finding| !finding.has_cause(Cause::StreamStalled));
         findings.push(Finding::new(Cause::NoPageServer, ""));
     }
     findings.extend(nodes.iter().flat_map(|it| it.diagnosis.findings.clone()));
@@ -181,6 +191,7 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
     let problem_timelines: BTreeSet<_> = (board.iter_current_reports(now))
         .flat_map(|report| report.timeline_findings.iter().map(|it| it.timeline))
         .chain(stuck_timelines)
+        .chain(unstreamed_timelines)
         .collect();
     let unconsumed_timelines = &BTreeSet::from_iter(unconsumed_timelines) - &problem_timelines;
     let mut moves = Vec::from_iter(

@@ -41,7 +41,7 @@ pub use self::process::{
 pub use self::report::{
     NodeReport, Probe, ReplicaDetail, Roster, RosterEntry, TailReference, TimelineFinding,
 };
-pub use self::stalls::StallTracker;
+pub use self::stalls::{FollowerLagTracker, StallTracker};
 pub use self::timeline::{
     ReplicaHealth, ReplicaObservation, TimelineHealth, TimelineObservation, diagnose_timeline,
 };

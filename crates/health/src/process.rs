@@ -74,6 +74,8 @@ pub struct LogNodeFacts {
     pub moves: BTreeMap<TimelineId, Membership>,
     /// All of them, not a sample.
     pub unconsumed_timelines: BTreeMap<TimelineId, [NodeId; 3]>,
+    /// Likewise.
+    pub unstreamed_timelines: BTreeMap<TimelineId, [NodeId; 3]>,
     pub absent_ingestions: BTreeMap<TimelineId, super::AbsentIngestion>,
 }
 

@@ -61,6 +61,8 @@ pub struct NodeReport {
     /// The members of the timelines whose replica here waits for an external consumer: the requested
     /// ones, and those with the lowest ids, so that the members' samples overlap.
     pub unconsumed_timelines: BTreeMap<TimelineId, [NodeId; 3]>,
+    /// Likewise for those whose page server lacks committed bytes, and has had no stream here for 10 s.
+    pub unstreamed_timelines: BTreeMap<TimelineId, [NodeId; 3]>,
     /// The PostgreSQL timelines that nothing ingests, sampled in the same way.
     pub absent_ingestions: BTreeMap<TimelineId, super::AbsentIngestion>,
 }

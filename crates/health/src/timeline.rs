@@ -18,6 +18,8 @@ use super::{
 };
 
 pub(super) const REPLICA_COUNT: usize = 3;
+/// A page server streams from two replicas, so the third one's word alone shows nothing.
+pub(super) const MIN_UNSTREAMED_COUNT: usize = 2;
 
 /// The causes that a node's report sums over its timelines. Each timeline has its own finding.
 const REPLICA_CAUSES: [Cause; 8] = [
@@ -46,11 +48,15 @@ pub struct ReplicaObservation {
     pub is_hibernating: bool,
     /// Whether the replica has refused to answer, because it is not admitted to quorums.
     pub is_excluded: bool,
+    /// Whether it has answered a client at its catalog address, as a writer needs it to.
+    pub has_answered: bool,
     pub node_findings: Vec<Finding>,
     /// The node's findings on this timeline.
     pub own_findings: Vec<Finding>,
     /// Whether the replica waits for an absent external consumer. `None` without its node's report.
     pub is_unconsumed: Option<bool>,
+    /// The same for a page server that lacks committed bytes.
+    pub is_unstreamed: Option<bool>,
     pub absent_ingestion: Option<(TimelineId, super::AbsentIngestion)>,
 }
 
@@ -136,6 +142,16 @@ pub fn diagnose_timeline(observation: &TimelineObservation) -> TimelineHealth {
     if answers.reduce(|first, second| first && second) == Some(true) {
         findings.push(Finding::new(Cause::ConsumerAbsent, ""));
     }
+    let answers = Vec::from_iter((observation.replicas.values()).filter_map(|it| it.is_unstreamed));
+    let explains_stall =
+        |it: &Finding| it.has_cause(Cause::StreamStalled) || it.has_cause(Cause::NoPageServer);
+    if answers.len() >= MIN_UNSTREAMED_COUNT
+        && !answers.contains(&false)
+        && !findings.iter().any(explains_stall)
+    {
+        let detail = "the page server has subscribed to no replica";
+        findings.push(Finding::new(Cause::StreamStalled, detail));
+    }
     let replica_observations = observation.replicas.values();
     let entries = replica_observations.filter_map(|replica| replica.absent_ingestion.as_ref());
     let absences = confirm_absences(entries.map(|(id, absence)| (*id, absence)));
@@ -206,6 +222,7 @@ impl ReplicaObservation {
     pub fn add_report(&mut self, report: &NodeReport, timeline: TimelineId, members: &[NodeId]) {
         self.own_findings = report.list_timeline_findings(timeline);
         self.is_unconsumed = Some(report.unconsumed_timelines.contains_key(&timeline));
+        self.is_unstreamed = Some(report.unstreamed_timelines.contains_key(&timeline));
         let absence = report.absent_ingestions.get(&timeline);
         self.absent_ingestion = absence.map(|absence| (timeline, absence.clone()));
         self.is_excluded |=
@@ -213,7 +230,9 @@ impl ReplicaObservation {
     }
 
     pub(super) fn is_unavailable(&self) -> bool {
-        self.is_excluded || self.node_findings.iter().any(stops_node)
+        let is_disproved = |it: &&Finding| self.has_answered && it.has_cause(Cause::Unreachable);
+        self.is_excluded
+            || (self.node_findings.iter().filter(|it| !is_disproved(it))).any(stops_node)
     }
 
     fn may_vote(&self) -> bool {

@@ -282,6 +282,8 @@ pub struct NodeStatistics {
     pub hibernating_count: u32,
     /// Verified replicas that are behind a known commit.
     pub lagging_count: u32,
+    /// Whether the node knows that it is excluded, or has replicas that await readmission.
+    pub is_excluded: bool,
     pub retained_bytes: u64,
     /// The part of `retained_bytes` that is not known to be committed.
     pub uncommitted_bytes: u64,

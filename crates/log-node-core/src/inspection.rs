@@ -77,7 +77,6 @@ impl LogNode {
                 .find_rate_refusal(context)?;
             Some((timeline, Cause::RateLimited, refusal.to_string()))
         }));
-        let unconfirmed_peers = context.list_unconfirmed_peers();
         LogNodeFacts {
             load: statistics.load,
             configured_budget_bytes: statistics.load.disk_budget_bytes,
@@ -94,8 +93,8 @@ impl LogNode {
             groups: self.hibernating.list_group_summaries(),
             tails: None,
             uncompared_timelines: Vec::new(),
-            is_excluded: context.is_excluded() || !unconfirmed_peers.is_empty(),
-            unconfirmed_peers,
+            is_excluded: statistics.is_excluded,
+            unconfirmed_peers: context.list_unconfirmed_peers(),
             silent_peers: self.list_silent_peers(now),
             moves: observations
                 .moving_timelines
@@ -109,6 +108,10 @@ impl LogNode {
                 .take(MAX_REPORTED_MOVE_COUNT)
                 .collect(),
             absent_ingestions: self.list_absent_ingestions(now, timelines),
+            unstreamed_timelines: (self.sweep.unstreamed)
+                .iter_stalled_replicas(now, &self.replicas)
+                .map(|replica| (replica.spec.id, replica.spec.membership.members))
+                .collect(),
             unconsumed_timelines: observations
                 .iter_unconsumed(now)
                 .filter_map(|timeline| Some((timeline, self.get_membership(timeline)?.members)))

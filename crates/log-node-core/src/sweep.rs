@@ -10,6 +10,7 @@ use walbroker_core::timeouts::CACHE_DURATION;
 use super::replica::Replica;
 use super::replica_table::Slice;
 use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
+use crate::streaming::unstreamed::UnstreamedTimelines;
 
 const TICKS_PER_SWEEP: usize = 5;
 /// This sweep loads nearly every awake replica, and most have had no request since the last one.
@@ -29,6 +30,7 @@ pub(super) struct Sweep {
     statistics: NodeStatistics,
     /// The start time of a restarted node, until it has caught up.
     recovery_start_time: Option<Instant>,
+    pub(super) unstreamed: UnstreamedTimelines,
 }
 
 impl LogNode {
@@ -95,6 +97,8 @@ impl LogNode {
         NodeStatistics {
             load,
             hibernating_count: self.hibernating.get_count() as u32,
+            is_excluded: self.context.is_excluded()
+                || !self.context.list_unconfirmed_peers().is_empty(),
             overdue_archival_count: self.context.archiver.count_overdue_archivals(),
             retained_bytes: self.replicas.get_retained_bytes()
                 + self.hibernating.get_retained_bytes(),
@@ -207,6 +211,8 @@ impl LogNode {
             replica.run_maintenance(&mut self.context)
         });
         self.maintain_hibernation(self.get_hibernation_slice());
+        let sweep = &mut self.sweep;
+        (sweep.unstreamed).review_replicas(&mut self.context, &self.replicas, sweep.tick_count);
         if slice.number + 1 < slice.count {
             if self.replicas.get_count() > MAX_REPORTS_PER_SWEEP {
                 self.publish_reports();

@@ -16,7 +16,8 @@ type GaugeDefinition = (&'static str, &'static str, fn(&NodeStatistics) -> f64);
 
 const UNVERIFIED_GAUGE: &str = "unverified_replicas";
 const LAGGING_GAUGE: &str = "lagging_replicas";
-const GAUGES: [GaugeDefinition; 12] = [
+const EXCLUDED_GAUGE: &str = "excluded";
+const GAUGES: [GaugeDefinition; 13] = [
     ("replicas", "Replicas on the node", |statistics| {
         statistics.load.timeline_count.into()
     }),
@@ -44,6 +45,11 @@ const GAUGES: [GaugeDefinition; 12] = [
         LAGGING_GAUGE,
         "Verified replicas that are catching up",
         |statistics| statistics.lagging_count.into(),
+    ),
+    (
+        EXCLUDED_GAUGE,
+        "1 while the node is excluded from quorums, or awaits its readmission",
+        |statistics| statistics.is_excluded.into(),
     ),
     (
         "alarms",
@@ -157,7 +163,8 @@ impl Metrics {
     pub(crate) fn find_backlog(&self) -> Option<String> {
         let mut gauges = self.gauges.iter().zip(GAUGES);
         gauges.find_map(|(gauge, (name, ..))| {
-            let is_backlog = [UNVERIFIED_GAUGE, LAGGING_GAUGE].contains(&name) && gauge.get() > 0.0;
+            let is_backlog = [UNVERIFIED_GAUGE, LAGGING_GAUGE, EXCLUDED_GAUGE].contains(&name)
+                && gauge.get() > 0.0;
             is_backlog.then(|| format!("{name} is {}", gauge.get()))
         })
     }

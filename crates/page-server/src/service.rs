@@ -156,6 +156,18 @@ impl PageService {
             timeline: parse_timeline(&request.timeline)?,
             page_number: request.page_number,
         };
+        if request.is_position_only {
+            if tenant.is_some() {
+                return Err(Status::permission_denied(format!(
+                    "is_position_only needs an administrator, not {identity}"
+                )));
+            }
+            let lsn = self.send_command(|reply| Command::FindHighestLsn(page.timeline, reply));
+            return Ok(v1::GetPageResponse {
+                lsn: lsn.await?.unwrap_or_default().0,
+                ..Default::default()
+            });
+        }
         let timeout = match request.timeout_ms {
             0 => DEFAULT_READ_TIMEOUT,
             timeout_ms => Duration::from_millis(timeout_ms.into()).min(MAX_READ_TIMEOUT),

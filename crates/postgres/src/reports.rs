@@ -3,6 +3,7 @@
 //! All databases share one session with each log node, and one batch per interval.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ const QUERIES_PER_REPORT: u128 = INGESTION_REPORT_INTERVAL.as_millis() / QUERY_I
 #[derive(Clone)]
 pub struct IngestionReporter {
     registrations: mpsc::UnboundedSender<(TimelineId, Weak<Mutex<Slot>>)>,
+    streaming_count: Arc<AtomicUsize>,
 }
 
 #[derive(Default)]
@@ -66,9 +68,19 @@ impl IngestionReporter {
             pool,
             links: Links::default(),
             slots: BTreeMap::new(),
+            streaming_count: Arc::default(),
         };
+        let streaming_count = task.streaming_count.clone();
         tokio::spawn(task.run_requests(receiver));
-        Self { registrations }
+        Self {
+            registrations,
+            streaming_count,
+        }
+    }
+
+    /// Returns how many of the reporter's timelines this process streamed at the last interval.
+    pub fn get_streaming_count(&self) -> usize {
+        self.streaming_count.load(Relaxed)
     }
 
     /// Replaces any other handle of `timeline`, which the client's catalog must follow.
@@ -94,11 +106,13 @@ impl IngestionReporter {
     }
 }
 
+fn is_streaming(condition: &Option<IngestionCondition>) -> bool {
+    matches!(condition, Some(IngestionCondition::Streaming(_)))
+}
+
 impl IngestionHandle {
     /// Sets what the replicas are told from now on.
     pub(crate) fn set_condition(&self, condition: Option<IngestionCondition>) {
-        let is_streaming =
-            |condition: &_| matches!(condition, Some(IngestionCondition::Streaming(_)));
         let mut slot = self.slot.lock();
         slot.has_changed |= is_streaming(&slot.condition) != is_streaming(&condition);
         slot.expiry_time = matches!(condition, Some(IngestionCondition::Down(_)))
@@ -121,6 +135,7 @@ struct ReporterTask {
     pool: SessionPool,
     links: Links,
     slots: BTreeMap<TimelineId, Weak<Mutex<Slot>>>,
+    streaming_count: Arc<AtomicUsize>,
 }
 
 impl ReporterTask {
@@ -140,6 +155,9 @@ impl ReporterTask {
                 _ = interval.tick() => {
                     tick_count += 1;
                     self.slots.retain(|_, slot| slot.strong_count() > 0);
+                    let slots = self.slots.values().filter_map(Weak::upgrade);
+                    let count = slots.filter(|slot| is_streaming(&slot.lock().condition)).count();
+                    self.streaming_count.store(count, Relaxed);
                     self.send_requests(tick_count % QUERIES_PER_REPORT == 0, None);
                 }
                 (node, event) = self.pool.next_event() => self.handle_link_event(node, event),

@@ -9,8 +9,9 @@ use tokio::time::timeout;
 use walbroker_catalog::{Catalog, NodeSpec, NodeState};
 use walbroker_client::ClientSettings;
 use walbroker_core::FormatLevel;
-use walbroker_proto::v1::IdentifyProcessRequest;
+use walbroker_proto::v1::gateway_registry_client::GatewayRegistryClient;
 use walbroker_proto::v1::node_client::NodeClient;
+use walbroker_proto::v1::{IdentifyProcessRequest, ListGatewaysRequest};
 use walbroker_proto::{Identity, Transport, format_error_chain};
 
 use crate::catalog::open_catalog_as_administrator;
@@ -25,6 +26,9 @@ pub(crate) struct Arguments {
     /// Only check the nodes
     #[arg(long)]
     dry_run: bool,
+    /// Address of a broker whose release is checked too; repeat it for a standby
+    #[arg(long = "broker", value_name = "HOST:PORT", value_delimiter = ',', value_parser = walbroker_service::parse_address)]
+    brokers: Vec<String>,
     #[command(flatten)]
     client: ClientSettings,
     #[command(flatten)]
@@ -38,7 +42,7 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (previous, latest) = (catalog.get_format_level(), FormatLevel::LATEST);
     let mut summary = format!("the cluster already has format level {previous}");
     if previous < latest {
-        let check = check_nodes(&transport, &catalog).await;
+        let check = check_nodes(&transport, &catalog, &arguments.brokers).await;
         check.with_context(|| format!("the cluster stays at format level {previous}"))?;
         summary = format!("every node supports format level {latest}; nothing was changed");
     }
@@ -46,7 +50,7 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let change = catalog.plan_format_upgrade(latest);
         client.commit_unconditionally(vec![change]).await?;
         // A warm restart with an older release does not change the catalog, so the commit misses it.
-        let check = check_nodes(&transport, &client.get_catalog()).await;
+        let check = check_nodes(&transport, &client.get_catalog(), &arguments.brokers).await;
         check.with_context(|| format!("the cluster now has format level {latest}"))?;
         summary = format!("raised the format level from {previous} to {latest}");
     }
@@ -55,12 +59,19 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.output.print_value(&result, |_| summary)
 }
 
-/// Fails with a line for each node that has not confirmed the latest level.
-async fn check_nodes(transport: &Transport, catalog: &Catalog) -> anyhow::Result<()> {
+/// Fails with a line for each node that has not confirmed the latest level, and each older broker.
+async fn check_nodes(
+    transport: &Transport,
+    catalog: &Catalog,
+    brokers: &[String],
+) -> anyhow::Result<()> {
     let nodes = catalog.iter_nodes();
     let problems: Vec<_> = stream::iter(nodes.filter(|spec| spec.state != NodeState::Removed))
         .map(|spec| describe_problem(transport, catalog, spec))
         .buffered(MAX_PARALLEL_PROBES)
+        .chain(
+            stream::iter(brokers).then(|address| describe_old_broker(transport, catalog, address)),
+        )
         .filter_map(std::future::ready)
         .collect()
         .await;
@@ -88,6 +99,26 @@ async fn describe_problem(
             "node {id} at {address} does not answer ({error}): start it with release {release}, or run `walbroker node remove {id}`"
         )),
     }
+}
+
+/// A broker of format level 1 ignores hibernating timelines, and lacks the registry of gateways. One
+/// that does not answer has no state to protect, and the nodes report it if it returns.
+async fn describe_old_broker(
+    transport: &Transport,
+    catalog: &Catalog,
+    address: &str,
+) -> Option<String> {
+    let channel = transport
+        .create_lazy_channel(address, Identity::Broker)
+        .ok()?;
+    let cluster = catalog.get_cluster_id().to_string();
+    let mut client = GatewayRegistryClient::new(channel);
+    let call = client.list_gateways(ListGatewaysRequest { cluster });
+    let status = timeout(PROBE_TIMEOUT, call).await.ok()?.err()?;
+    let release = env!("CARGO_PKG_VERSION");
+    (status.code() == tonic::Code::Unimplemented).then(|| {
+        format!("the broker at {address} supports only level 1: restart it with release {release}")
+    })
 }
 
 async fn fetch_max_format_level(

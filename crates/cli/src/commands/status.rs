@@ -117,11 +117,6 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         fleet.add_findings(certificate_findings);
     }
     fleet.add_findings(diagnose_own_certificate(&client));
-    fleet.add_findings(
-        gateways
-            .iter()
-            .filter_map(GatewayStatus::diagnose_certificate),
-    );
     let is_known = |node: &NodeHealth| node.diagnosis.state != HealthState::Unknown;
     let loads = (warning.is_none() && fleet.nodes.iter().all(is_known))
         .then(|| (fleet.nodes.iter().filter_map(|it| Some((it.id, it.load?)))).collect());

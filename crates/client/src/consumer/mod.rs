@@ -257,6 +257,11 @@ impl LogConsumer {
         self.consumer.iter_backlog()
     }
 
+    /// Returns whether the timeline's stream is a follower's: see [`Consumer::is_follower`].
+    pub fn is_follower(&self, timeline: TimelineId) -> bool {
+        self.consumer.is_follower(timeline)
+    }
+
     /// Iterates over the streams that wait for a source or for bytes: see
     /// [`Consumer::iter_waiting_streams`].
     pub fn iter_waiting_streams(&self) -> impl Iterator<Item = (TimelineId, Lsn)> {

@@ -14,6 +14,8 @@ use walbroker_service::{ServiceContext, add_metric};
 
 use crate::GatewaySettings;
 
+const COUNT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// A thread with its own writer, so that no commit waits for a wake-up of another thread.
 struct Worker {
     /// `None` only while it is dropped.
@@ -55,6 +57,7 @@ impl Drop for Worker {
 pub(crate) async fn ingest_databases(
     settings: GatewaySettings,
     catalog: CatalogClient,
+    ingested_count: Gauge,
     context: ServiceContext,
 ) -> anyhow::Result<()> {
     let database_count: Gauge = add_metric(
@@ -92,10 +95,13 @@ pub(crate) async fn ingest_databases(
             ingestions.insert(timeline, tasks.spawn_on(ingestion, runtime.handle()));
         }
         database_count.set(ingestions.len() as i64);
+        let counts = workers.iter().map(|it| it.reporter.get_streaming_count());
+        ingested_count.set(counts.sum::<usize>() as i64);
         previous = current;
         tokio::select! {
             () = context.shutdown.cancelled() => break,
             result = updates.changed() => result?,
+            () = tokio::time::sleep(COUNT_INTERVAL) => {}
             Some(Err(error)) = tasks.join_next() => anyhow::ensure!(error.is_cancelled(), error),
         }
     }

@@ -81,6 +81,43 @@ fn cut_link_is_a_finding_only_between_working_nodes() {
 }
 
 #[test]
+fn stream_is_stalled_only_if_two_replicas_miss_the_page_server_and_none_has_it() {
+    for (nodes, missing_count, expected) in [
+        (&[1, 2, 3][..], 3, true),
+        (&[1, 2, 3], 2, false),
+        (&[1, 2], 2, true),
+        (&[1], 1, false),
+    ] {
+        let state = diagnose_reports(nodes, |id, report| {
+            (report.unstreamed_timelines)
+                .extend((id <= missing_count).then_some((TimelineId::from(1), MEMBERS)));
+        });
+        let timeline = diagnose_view(&state, &[(1, false), (2, false), (3, false)]);
+        for diagnosis in [state.1.diagnosis, timeline.diagnosis] {
+            let finding = diagnosis.find_cause(Cause::StreamStalled);
+            assert_eq!(finding.is_some(), expected, "{nodes:?}: {diagnosis:?}");
+        }
+    }
+}
+
+#[test]
+fn replicas_that_answer_a_client_form_a_quorum_without_a_link_between_them() {
+    for has_answered in [false, true] {
+        let mut observation = create_observation(0, 0, 0);
+        let causes = [Cause::Unreachable, Cause::Unreachable, Cause::NodeDown];
+        for (replica, cause) in observation.replicas.values_mut().zip(causes) {
+            replica.node_findings = vec![Finding::new(cause, "")];
+            replica.has_answered = has_answered && cause == Cause::Unreachable;
+        }
+        let diagnosis = diagnose_timeline(&observation).diagnosis;
+        assert_eq!(
+            diagnosis.find_cause(Cause::NoQuorum).is_none(),
+            has_answered
+        );
+    }
+}
+
+#[test]
 fn consumer_is_absent_only_if_every_reporting_replica_misses_it() {
     for (nodes, expected) in [(&[1, 2, 3][..], false), (&[1, 2], true)] {
         let state = diagnose_reports(nodes, |id, report| {
@@ -193,6 +230,22 @@ fn stream_is_stalled_only_if_it_waits_at_one_position_in_every_sample() {
 }
 
 #[test]
+fn follower_lags_once_it_misses_a_commit_for_ten_seconds_although_it_advances() {
+    // The log grows by 100 bytes a second.
+    for (applied_rate, has_source, expected) in
+        [(99, true, false), (1, true, true), (0, false, true)]
+    {
+        let mut tracker = FollowerLagTracker::default();
+        for seconds in 0..15 {
+            let commit_lsn = has_source.then_some(Lsn(100 * (seconds + 1)));
+            let backlog = [(1.into(), Lsn(applied_rate * seconds), commit_lsn)];
+            let lag = tracker.find_lag(get_time(seconds), backlog.into_iter());
+            assert_eq!(lag.is_some(), expected && seconds > 10, "{applied_rate}");
+        }
+    }
+}
+
+#[test]
 fn cut_rack_makes_only_its_own_nodes_unreachable() {
     for rack_sizes in [[1, 1, 1], [2, 2, 2], [3, 1, 1], [47, 47, 46]] {
         let mut roster = create_roster(1);
@@ -274,4 +327,16 @@ fn commits_wait_for_a_needed_replica_behind_the_trim_point_while_the_store_fails
         let description = diagnose_timeline(&observation).blockers.commits;
         assert!(description.starts_with(expected), "{description}");
     }
+}
+
+#[test]
+fn known_issue_broker_denies_the_quorum_of_two_replicas_without_a_link() {
+    let (board, mut health) = diagnose_reports(&[1, 2], |_, report| {
+        report.probes[0].error = Some("timeout".into());
+    });
+    let mut census = health.start_census(&board).unwrap();
+    census.add_timeline(&create_view(&[(1, false), (2, false)]));
+    health.finish_census(census);
+    let expected = ["no_quorum", "unreachable", "unreachable", "down"];
+    assert_eq!(list_causes(&health.diagnosis.findings), expected);
 }

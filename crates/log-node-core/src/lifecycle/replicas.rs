@@ -118,6 +118,7 @@ impl Replica {
             withheld_range: metadata.withheld_range.map(Box::new),
             log,
             page_durable_lsn: metadata.page_durable_lsn,
+            consumer_applied_lsn: metadata.page_durable_lsn,
             observed_commit: ObservedCommit {
                 term: acceptor.history.get_term(),
                 lsn: witnessed_lsn,

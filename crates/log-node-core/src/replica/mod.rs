@@ -46,6 +46,8 @@ pub(crate) struct Replica {
 
     pub(crate) log: Log,
     pub(crate) page_durable_lsn: Lsn,
+    /// From the page server's last report. Only notices and health depend on it.
+    pub(crate) consumer_applied_lsn: Lsn,
     /// The disk has at least this `commit_lsn` once the queued writes are durable.
     pub(crate) saved_commit_lsn: Lsn,
     /// Those of the last [`walbroker_core::progress::CommitSample`].

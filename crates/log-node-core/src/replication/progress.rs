@@ -127,6 +127,7 @@ impl Replica {
         if matches!(self.spec.consumer, ConsumerSpec::Shard(_)) {
             let applied_lsn = progress.commit_lsn.max(progress.page_durable_lsn);
             self.observed_commit.lsn = self.observed_commit.lsn.max(applied_lsn);
+            self.consumer_applied_lsn = applied_lsn;
         }
         self.trim_log(context);
     }

@@ -8,3 +8,4 @@ pub(crate) mod record_cache;
 mod response_size;
 pub(crate) mod streams;
 mod subscriptions;
+pub(crate) mod unstreamed;

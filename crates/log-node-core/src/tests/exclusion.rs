@@ -276,3 +276,18 @@ fn dead_peer_is_reported_in_the_next_evaluation_at_any_phase_of_the_status_inter
         ));
     }
 }
+
+#[test]
+fn statistics_show_an_exclusion_until_the_readmission() {
+    let mut cluster = Cluster::start();
+    let is_excluded = |cluster: &Cluster| cluster.nodes[2].get_statistics().is_excluded;
+    assert!(!is_excluded(&cluster));
+    cluster.isolate_nodes(&[ABSENT]);
+    cluster.exclude_node(ABSENT);
+    cluster.deliver_catalog(&NODES);
+    cluster.run_millis(5000);
+    assert!(is_excluded(&cluster));
+    cluster.isolate_nodes(&[]);
+    cluster.run_millis(5000);
+    assert!(!is_excluded(&cluster));
+}

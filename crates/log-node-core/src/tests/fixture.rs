@@ -110,6 +110,13 @@ impl Cluster {
         self.deliver_messages();
     }
 
+    /// Like [`Self::replace_disk`] for every node, of which none hears from an earlier disk.
+    pub(super) fn replace_all_disks(&mut self) {
+        self.isolate_nodes(&NODES);
+        NODES.into_iter().for_each(|node| self.replace_disk(node));
+        self.isolate_nodes(&[]);
+    }
+
     pub(super) fn get_replica_count(&self, node: NodeId) -> usize {
         self.nodes[node.0 as usize]
             .get_statistics()

@@ -81,11 +81,7 @@ fn empty_disk_wakes_the_used_timelines_within_a_rate() {
 #[test]
 fn three_empty_disks_do_not_verify_each_other() {
     let mut cluster = Cluster::start();
-    cluster.isolate_nodes(&NODES);
-    NODES
-        .into_iter()
-        .for_each(|node| cluster.replace_disk(node));
-    cluster.isolate_nodes(&[]);
+    cluster.replace_all_disks();
     cluster.run_millis(5000);
     for node in NODES {
         let (timeline, alarm) = (TIMELINE, Alarm::LogLost);
@@ -146,11 +142,7 @@ fn request_for_the_state_wakes_no_replica_and_equals_that_of_a_woken_one() {
 #[test]
 fn repeated_repair_of_three_empty_disks_keeps_the_answers() {
     let mut cluster = Cluster::start();
-    cluster.isolate_nodes(&NODES);
-    NODES
-        .into_iter()
-        .for_each(|node| cluster.replace_disk(node));
-    cluster.isolate_nodes(&[]);
+    cluster.replace_all_disks();
     cluster.run_millis(5000);
     let session = cluster.open_client(NODES[0]);
     let repair = RequestBody::ResetObservedCommit(Lsn(0));

@@ -31,3 +31,4 @@ mod subscriptions;
 mod tail_conversion;
 mod tenant_shares;
 mod tenants;
+mod unstreamed;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use walbroker_core::Instant;
-use walbroker_health::{Cause, PageServerFacts, ProcessFacts, StallTracker};
+use walbroker_health::{Cause, FollowerLagTracker, PageServerFacts, ProcessFacts, StallTracker};
 
 use super::Server;
 
@@ -14,6 +14,7 @@ pub(super) struct ProblemTimes {
     unclaimed: Option<Instant>,
     isolated: Option<Instant>,
     streams: StallTracker,
+    followers: FollowerLagTracker,
 }
 
 impl Server {
@@ -46,8 +47,12 @@ impl Server {
             };
             (Cause::CheckpointDamaged, detail)
         });
+        let backlog = (self.consumer.iter_backlog())
+            .filter(|&(timeline, _)| self.consumer.is_follower(timeline))
+            .filter_map(|(timeline, lsn)| Some((timeline, replay.get_applied_lsn(timeline)?, lsn)));
+        let follower_lag = times.followers.find_lag(now, backlog);
         ProcessFacts {
-            conditions: Vec::from_iter(condition),
+            conditions: condition.into_iter().chain(follower_lag).collect(),
             page_server: Some(facts),
             stream_problems: (times.streams).find_stalls(now, self.consumer.iter_waiting_streams()),
             ..ProcessFacts::default()

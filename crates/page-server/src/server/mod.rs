@@ -57,6 +57,7 @@ pub(crate) enum Command {
     MeasureLags(Reply<ShardLags>),
     /// See [`ShardTable::find_checkpoint_lsn`].
     FindCheckpointLsns(Vec<TimelineId>, Reply<Vec<(TimelineId, Lsn)>>),
+    FindHighestLsn(TimelineId, Reply<Option<Lsn>>),
     ListUrgentShards(oneshot::Sender<BTreeSet<ShardId>>),
     ReportPrefetch(ShardId),
     /// See [`ShardTable::freeze_changes`].
@@ -276,6 +277,11 @@ impl Server {
                 let find_lsn =
                     |timeline| Some((timeline, self.shards.find_checkpoint_lsn(timeline)?));
                 _ = reply.send(Ok(timelines.into_iter().filter_map(find_lsn).collect()))
+            }
+            Command::FindHighestLsn(timeline, reply) => {
+                let page = self.shards.get_replay().get_recent_page(timeline, u32::MAX);
+                let discarded_lsn = page.map(|page| page.discarded_lsn);
+                _ = reply.send(Ok(self.shards.find_served_lsn(timeline).max(discarded_lsn)))
             }
             Command::ListUrgentShards(reply) => {
                 _ = reply.send(self.shards.get_replay().list_urgent_shards())

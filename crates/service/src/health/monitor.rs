@@ -1,5 +1,6 @@
 //! The tasks of a health monitor, and the `NodeHealth` service, which works without a broker.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status};
-use walbroker_core::{NodeId, SegmentIndex, TenantId, TimelineId};
+use walbroker_core::{FormatLevel, NodeId, SegmentIndex, TenantId, TimelineId};
 use walbroker_health::{
     Cause, Finding, NodeReport, Probe, ProcessFacts, REPORT_INTERVAL, ReplicaDetail, ReportReceipt,
     Roster, TimelineFinding, diagnose_process,
@@ -58,6 +59,8 @@ pub struct HealthMonitor {
     catalog: CatalogClient,
     inspections: mpsc::Sender<Inspection>,
     probes: Arc<Mutex<Vec<Probe>>>,
+    /// The addresses of the brokers that ignore hibernating timelines.
+    old_brokers: Arc<Mutex<BTreeSet<String>>>,
     /// The result of the last inspection.
     facts: Arc<Mutex<ProcessFacts>>,
 }
@@ -87,6 +90,7 @@ impl HealthMonitor {
             catalog,
             inspections,
             probes: Arc::default(),
+            old_brokers: Arc::default(),
             facts: Arc::default(),
         };
         let mut tasks = JoinSet::new();
@@ -134,6 +138,8 @@ impl HealthMonitor {
             findings.extend(problems.map(|(_, cause, _)| Finding::new(*cause, "")));
             let members = log_node.and_then(|it| it.unconsumed_timelines.get(&timeline));
             (report.unconsumed_timelines).extend(members.map(|it| (timeline, *it)));
+            let members = log_node.and_then(|it| it.unstreamed_timelines.get(&timeline));
+            (report.unstreamed_timelines).extend(members.map(|it| (timeline, *it)));
             if let Some(absence) = log_node.and_then(|it| it.absent_ingestions.get(&timeline)) {
                 let entry = report.absent_ingestions.entry(timeline).or_default();
                 entry.kind = absence.kind;
@@ -206,6 +212,12 @@ impl HealthMonitor {
         if let Some(error) = self.transport.find_revocation_file_error() {
             (facts.conditions).push((Cause::RevocationFileInvalid, error));
         }
+        if let Some(address) = self.old_brokers.lock().first()
+            && self.catalog.get_catalog().get_format_level() > FormatLevel::POSITIONAL
+        {
+            let detail = format!("the broker at {address} supports only level 1: upgrade it");
+            (facts.conditions).push((Cause::IncompleteView, detail));
+        }
         let follower = self.catalog.find_follower();
         if let Some(version) = follower.and_then(|it| it.get_health().overdue_version) {
             (facts.conditions).push((Cause::CatalogUnverified, format!("version {version}")));
@@ -225,11 +237,14 @@ impl HealthMonitor {
             report.unconfirmed_peers = std::mem::take(&mut node.unconfirmed_peers);
             report.silent_peers = std::mem::take(&mut node.silent_peers);
             report.moves = std::mem::take(&mut node.moves);
-            let unconsumed = &node.unconsumed_timelines;
-            let requested =
-                (facts.requested_timelines.iter()).filter_map(|it| unconsumed.get_key_value(it));
-            let sample = unconsumed.iter().take(MAX_UNCONSUMED_COUNT);
-            report.unconsumed_timelines.extend(sample.chain(requested));
+            for (all, sample) in [
+                (&node.unconsumed_timelines, &mut report.unconsumed_timelines),
+                (&node.unstreamed_timelines, &mut report.unstreamed_timelines),
+            ] {
+                let requested =
+                    (facts.requested_timelines.iter()).filter_map(|it| all.get_key_value(it));
+                sample.extend(all.iter().take(MAX_UNCONSUMED_COUNT).chain(requested));
+            }
             report.absent_ingestions = node.absent_ingestions.clone();
         } else {
             report.replicas = self.describe_timelines(&facts.requested_timelines);
@@ -249,7 +264,7 @@ impl HealthMonitor {
         loop {
             let request = receipt.take().unwrap_or(ReportReceipt {
                 needs_roster: true,
-                needs_groups: true,
+                needs_groups: Some(true),
                 watched_timelines: Vec::new(),
             });
             if let Some(mut report) = self.build_report(request.watched_timelines, false).await
@@ -258,7 +273,7 @@ impl HealthMonitor {
                 let catalog = self.catalog.get_catalog();
                 report.store_name_hash = Some(self.store_name_hash);
                 report.roster = request.needs_roster.then(|| Roster::new(&catalog));
-                if request.needs_groups {
+                if request.needs_groups == Some(true) {
                     let facts = self.facts.lock();
                     let groups = facts.log_node.as_ref().map(|node| &node.groups);
                     report.groups = groups
@@ -273,6 +288,10 @@ impl HealthMonitor {
                     receipt = result.and_then(|it| it.get_ref().parse_value()).ok();
                 }
             }
+            match receipt.as_ref().is_some_and(|it| it.needs_groups.is_none()) {
+                true => self.old_brokers.lock().insert(address.clone()),
+                false => self.old_brokers.lock().remove(&address),
+            };
             if !receipt.as_ref().is_some_and(|it| it.needs_roster) {
                 _ = timeout(REPORT_INTERVAL, conditions.changed()).await;
             }
@@ -388,6 +407,7 @@ mod tests {
         initialize_cluster(&store).await.unwrap();
         let (inspections, mut receiver) = mpsc::channel(8);
         let monitor = HealthMonitor {
+            old_brokers: Arc::default(),
             store_name_hash: 0,
             transport: Transport::default(),
             node: NodeId(1),

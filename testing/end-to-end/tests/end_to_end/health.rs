@@ -2,6 +2,7 @@
 
 mod blocked_work;
 mod broker_certificates;
+mod gateways;
 mod idle_timeline;
 mod proxied_node;
 mod silent_broker;

@@ -197,6 +197,31 @@ async fn every_node_can_return_to_the_previous_release_until_all_are_checked() {
 
 #[tokio::test]
 #[ignore = "needs the previous release"]
+async fn previous_broker_blocks_the_upgrade_and_is_a_finding_after_it() {
+    let (mut fixture, broker) = (Fixture::start().await, NodeName::Broker(1));
+    fixture.restart_nodes(BINARY).await;
+    fixture.restart_node(broker, get_previous_binary()).await;
+    let address = fixture.cluster.get_node(broker).address;
+    let expected = format!("the broker at {address} supports only level 1");
+    let command = fixture.cluster.build_command(&["cluster", "upgrade"]);
+    expect_failure(command, &expected).await;
+    assert_eq!(fixture.get_format_level().await, FormatLevel::POSITIONAL);
+
+    fixture.restart_node(broker, BINARY).await;
+    fixture.cluster.run_command(&["cluster", "upgrade"]).await;
+    for (binary, is_expected) in [(get_previous_binary(), true), (BINARY.into(), false)] {
+        fixture.restart_node(broker, binary).await;
+        crate::support::wait_until("status follows the broker's release", async || {
+            let status = fixture.cluster.run_json_command(&["status"]).await;
+            status["findings"].to_string().contains(&expected) == is_expected
+                && (status["health"] == "ok") != is_expected
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release"]
 async fn previous_release_refuses_an_upgraded_cluster_except_as_a_client_of_the_nodes() {
     let mut fixture = Fixture::start().await;
     fixture.restart_nodes(BINARY).await;

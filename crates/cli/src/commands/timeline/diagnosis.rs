@@ -91,6 +91,7 @@ pub(super) async fn inspect_timeline(
             progress: state.as_ref().map(|state| state.progress),
             stream: state.as_ref().map(|it| (it.stream_epoch, it.is_streaming)),
             is_excluded,
+            has_answered: state.is_some(),
             node_findings: diagnose_node(node, &contact),
             ..ReplicaObservation::default()
         };

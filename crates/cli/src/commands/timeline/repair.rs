@@ -439,7 +439,8 @@ impl Repairer {
     }
 }
 
-/// Returns the highest position of a page server. It reads the last page, which is almost never written.
+/// Returns the highest position of a page server. One that ignores `is_position_only` reads the last
+/// page, which is almost never written.
 async fn query_page_server(
     mut pages: PagesClient<Channel>,
     spec: &TimelineSpec,
@@ -447,6 +448,7 @@ async fn query_page_server(
     let request = GetPageRequest {
         timeline: spec.id.to_string(),
         page_number: u32::MAX,
+        is_position_only: true,
         ..GetPageRequest::default()
     };
     match pages.get_page(request).await {

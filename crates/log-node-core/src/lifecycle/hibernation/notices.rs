@@ -3,7 +3,8 @@
 //! A replica ends a stream by hibernating only if that session watches the timeline's shard. It
 //! hibernates only once all its bytes are checkpointed. It tells the watching sessions of each vote,
 //! and of the first byte beyond the checkpoint. A new watch begins with every timeline that has such a
-//! byte, so a notice that is lost with its session loses nothing.
+//! byte, so a notice that is lost with its session loses nothing. [`crate::streaming::unstreamed`]
+//! repeats the notice until the page server has the committed bytes.
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;

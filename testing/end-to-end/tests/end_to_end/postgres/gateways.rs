@@ -303,3 +303,18 @@ async fn administrator_adds_lists_and_removes_a_database_with_grpc() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn status_counts_a_database_only_for_the_gateway_that_ingests_it() {
+    let mut host = Host::start().await;
+    let _primary = host.create_database("shop").await;
+    wait_until("only the writer has a timeline", async || {
+        let writer = host.find_writer("shop").await;
+        let expected = [1, 2].map(|id| u64::from(writer == NodeName::Gateway(NodeId(id))));
+        let status = host.cluster.run_json_command(&["status"]).await;
+        [0, 1].map(|index| status["gateways"][index]["timeline_count"].as_u64())
+            == expected.map(Some)
+    })
+    .await;
+}

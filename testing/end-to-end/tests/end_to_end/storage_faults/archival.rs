@@ -132,3 +132,21 @@ async fn repair_refuses_stored_bytes_with_a_gap() {
         crate::support::expect_failure(command, "bytes up to LSN 200 were uploaded").await;
     }
 }
+
+#[tokio::test]
+async fn repair_succeeds_beside_a_standby_page_server() {
+    let mut cluster = TestCluster::start(|settings| {
+        (settings.store, settings.page_server_count) = (None, 2);
+        (settings.page_server_arguments).push("--no-followers".to_owned());
+    })
+    .await;
+    let client = cluster.connect_client().await;
+    let timeline = crate::support::create_timelines(&client, 1, 16 << 10).await[0].id;
+    replace_all_disks(&mut cluster).await;
+    wait_for_lost_logs(&client, &[timeline]).await;
+    let repair = ["timeline", "repair", "--all-empty", "--accept-loss"];
+    let output = cluster.run_command(&repair).await;
+    assert!(output.contains("resumed at LSN 0"), "{output}");
+    let writer = client.open_writer(timeline).await.unwrap();
+    assert_eq!(writer.append("record").await.unwrap(), Lsn(6));
+}
