@@ -9,4 +9,4 @@
   second, where it is lost. 0.3.0 passed because it had that loss. `status` names the store's error. Since the store's identity, the second run needs an exact copy.
   That sufficed for uploads, whose bytes each replica still compares, but nothing would repair a batch that only the copy has.
 - **Test.** `known_issue_catalog_changes_fail_while_only_one_node_reaches_the_store`,
-  `uploads_count_while_only_one_node_reaches_the_store`.
+  `upload_of_the_only_node_with_the_store_counts_once_a_second_one_reaches_it`. Since 0.7.0 an upload needs the second node again, because a lone node on an exact copy lost bytes.

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use walbroker_catalog::TimelineRequest;
 use walbroker_client::{Client, ClientSettings};
-use walbroker_core::NodeId;
+use walbroker_core::{Lsn, NodeId};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
 use walbroker_local_cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_proto::v1::GetFleetHealthRequest;
 use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::{Identity, Transport};
+use walbroker_remote_store::RemoteStore;
 
 use super::fixture::{Fixture, write_page};
 use crate::support::{TIMEOUT, TestCluster, create_timelines, wait_until};
@@ -113,7 +114,7 @@ fn refuse_all_but_first_node(fixture: &Fixture) {
 }
 
 #[tokio::test]
-async fn uploads_count_while_only_one_node_reaches_the_store() {
+async fn upload_of_the_only_node_with_the_store_counts_once_a_second_one_reaches_it() {
     let fixture = Fixture::start(|_| ()).await;
     let client = fixture.cluster.connect_client().await;
     let spec = create_timelines(&client, 1, 1 << 20).await[0];
@@ -128,6 +129,16 @@ async fn uploads_count_while_only_one_node_reaches_the_store() {
         let state = get_state(NodeId(1)).await;
         state.is_ok_and(|state| state.progress.uploaded_lsn == end_lsn)
     };
+    let store = RemoteStore::open(&fixture.store.get_store_settings("log-node-1")).unwrap();
+    wait_until("the segment is stored", async || {
+        let read = store.read_segment_range(spec.id, spec.segment_size, Lsn(0)..end_lsn);
+        read.await.is_ok()
+    })
+    .await;
+    // That node could be on an exact copy.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(!is_uploaded().await);
+    fixture.store.clear_faults();
     wait_until("the upload is confirmed", is_uploaded).await;
 }
 
