@@ -4,6 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use rustix::process::{Pid, kill_process};
+use walbroker_catalog::TimelineSpec;
+use walbroker_client::Client;
 use walbroker_core::{CatalogVersion, Lsn};
 use walbroker_harness::postgres::read_output;
 use walbroker_local_cluster::{ChildProcess, Signal};
@@ -15,7 +17,7 @@ use super::initialization::start_copy;
 use super::operations::*;
 use super::promotions::recover_rows;
 use super::restart_points::end_timeline_with_switch;
-use crate::support::{expect_failure, wait_until};
+use crate::support::{TestCluster, expect_failure, wait_until};
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
@@ -45,22 +47,34 @@ async fn hide_trimmed_segment(fixture: &mut Fixture) {
 
 /// Makes the segment at `lsn` unreadable once the log nodes have trimmed it.
 pub(super) async fn hide_segment(fixture: &mut Fixture, lsn: Lsn) {
-    for node in fixture.spec.membership.members {
+    hide_cluster_segment(&mut fixture.cluster, &fixture.client, &fixture.spec, lsn).await;
+}
+
+pub(super) async fn hide_cluster_segment(
+    cluster: &mut TestCluster,
+    client: &Client,
+    spec: &TimelineSpec,
+    lsn: Lsn,
+) {
+    for node in spec.membership.members {
         wait_until("the segment is trimmed", async || {
-            fixture.get_progress(node).await.start_lsn > lsn
+            let state = client.get_reader().get_replica_state(node, spec.id).await;
+            state.is_ok_and(|state| state.progress.start_lsn > lsn)
         })
         .await;
     }
-    let key = format_segment_key(fixture.spec.id, fixture.spec.segment_size.get_index(lsn));
-    let store_directory = fixture.cluster.get_settings().directory.join("store");
+    let key = format_segment_key(spec.id, spec.segment_size.get_index(lsn));
+    let store_directory = cluster.get_settings().directory.join("store");
     // A link to itself fails every read, as an outage does. A starting node takes a missing segment
     // for a restored bucket, and exits.
     let (path, link) = (store_directory.join(key), store_directory.join("link"));
     std::os::unix::fs::symlink(&path, &link).unwrap();
     fs::rename(link, path).unwrap();
     // A log node also serves trimmed bytes from its memory.
-    fixture.kill_nodes(&[1, 2, 3].map(get_log_node));
-    fixture.cluster.start_nodes().await.unwrap();
+    for name in [1, 2, 3].map(get_log_node) {
+        cluster.get_node_mut(name).kill_process().unwrap();
+    }
+    cluster.start_nodes().await.unwrap();
 }
 
 #[tokio::test]

@@ -11,6 +11,14 @@ use super::promotions::recover_rows;
 use super::slots::demote_primary;
 use crate::support::wait_until;
 
+#[track_caller]
+pub(super) fn assert_known_issue(is_shown: bool, actual: impl std::fmt::Debug) {
+    assert!(
+        is_shown,
+        "known issue no longer shows: the result is {actual:?}; remove it from docs/known-issues.md and invert this test"
+    );
+}
+
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn known_issue_new_ingest_needs_the_store_after_a_crash_of_the_primary() {

@@ -18,6 +18,8 @@ mod ingestion;
 mod initialization;
 mod interruptions;
 mod known_issues;
+mod known_outages;
+mod known_wrong_answers;
 mod module;
 mod names;
 mod operations;

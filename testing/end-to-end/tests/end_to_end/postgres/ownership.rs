@@ -13,7 +13,11 @@ use crate::support::{expect_failure, wait_until};
 
 const OTHER_DATABASE: &str = "belongs to another database";
 
-async fn start_copy(host: &mut Host, stopped: &LocalPostgres, name: &str) -> LocalPostgres {
+pub(super) async fn start_copy(
+    host: &mut Host,
+    stopped: &LocalPostgres,
+    name: &str,
+) -> LocalPostgres {
     let port = host.allocate_port();
     let mut copy = stopped.create_copy(name, port).await.unwrap();
     copy.start_server().await.unwrap();
