@@ -6,20 +6,21 @@
 
 use std::sync::Arc;
 
+use http_body_util::BodyExt;
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpResponseBody, HttpService, ReqwestConnector,
 };
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-/// Each request needs its own connection, and a log node exits if none is left for a log file.
+/// Each request needs its own connection or file, and a log node exits if none is left for a log file.
 const DESCRIPTORS_PER_REQUEST: u64 = 8;
 
-/// Returns how many S3 requests a store handle sends at a time. Others wait within their timeout.
+/// Returns how many S3 requests, or reads of a directory, a store handle runs at a time. Others wait within their timeout.
 pub fn get_max_request_count() -> usize {
     let descriptor_limit = getrlimit(Resource::Nofile).current;
     (descriptor_limit.unwrap_or(u32::MAX.into())).div_ceil(DESCRIPTORS_PER_REQUEST) as usize
@@ -30,7 +31,7 @@ pub fn get_max_request_count() -> usize {
 pub(crate) struct ConnectionPools {
     times: Arc<Mutex<PoolTimes>>,
     max_request_count: usize,
-    /// A request holds one until the head of its response arrives.
+    /// A request holds one for as long as it uses its descriptor.
     request_permits: Arc<Semaphore>,
 }
 
@@ -56,6 +57,11 @@ impl ConnectionPools {
             max_request_count,
             request_permits: Arc::new(Semaphore::new(max_request_count)),
         }
+    }
+
+    pub(crate) async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        let permit = self.request_permits.clone().acquire_owned().await;
+        permit.expect("the semaphore is never closed")
     }
 
     /// The request used a pooled connection that works, or found no pooled one left.
@@ -114,16 +120,23 @@ impl ConnectionPool {
 #[async_trait::async_trait]
 impl HttpService for ConnectionPool {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let _permit = self.pools.request_permits.acquire().await;
+        let mut permit = Some(self.pools.acquire_permit().await);
         let client = self
             .get_client()
             .map_err(|error| HttpError::new(HttpErrorKind::Connect, error))?;
-        client.execute(request).await
+        // `object_store` keeps a failed body while it requests the rest, which needs another permit.
+        let release_permit = move |error| {
+            permit.take();
+            error
+        };
+        let response = client.execute(request).await?;
+        Ok(response.map(|body| HttpResponseBody::new(body.map_err(release_permit))))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
     use std::time::Duration;
 
     use futures::future::join_all;
@@ -173,6 +186,57 @@ mod tests {
         });
         for result in results {
             assert!(matches!(result, Err(object_store::Error::NotFound { .. })));
+        }
+    }
+
+    #[tokio::test]
+    async fn request_holds_its_permit_until_its_body_ends_or_fails() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let pools = ConnectionPools::from_request_count(1);
+        let options = ClientOptions::new().with_allow_http(true);
+        let client = pools.connect(&options).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        for body in ["ok", ""] {
+            let request = http::Request::get(&url).body(Vec::new().into()).unwrap();
+            let (response, mut socket) = tokio::join!(client.execute(request), async {
+                let mut socket = listener.accept().await.unwrap().0;
+                _ = socket.read(&mut [0; 4096]).await.unwrap();
+                let head = b"HTTP/1.1 200 \r\nconnection: close\r\ncontent-length: 2\r\n\r\n";
+                socket.write_all(head).await.unwrap();
+                socket
+            });
+            let mut response = response.unwrap().into_body();
+            assert_eq!(pools.request_permits.available_permits(), 0);
+            socket.write_all(body.as_bytes()).await.unwrap();
+            drop(socket);
+            if body.is_empty() {
+                assert!(response.frame().await.unwrap().is_err());
+            } else {
+                assert_eq!(response.bytes().await.unwrap(), body);
+            }
+            assert_eq!(pools.request_permits.available_permits(), 1);
+        }
+    }
+
+    #[tokio::test]
+    async fn parallel_reads_of_a_directory_open_one_file_for_each_permit() {
+        const PERMIT_COUNT: usize = 4;
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().canonicalize().unwrap().join("key");
+        std::fs::write(&path, "data").unwrap();
+        let store = RemoteStore::open(&StoreSettings::from_directory(directory.path())).unwrap();
+        let permits = &store.get_pools().request_permits;
+        permits.forget_permits(permits.available_permits() - PERMIT_COUNT);
+        let mut reads = pin!(join_all((0..64).map(|_| store.read_part("key", None))));
+        let results = std::future::poll_fn(|context| {
+            let entries = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+            let targets = entries.filter_map(|entry| entry.path().read_link().ok());
+            let file_count = targets.filter(|target| *target == path).count();
+            assert!(file_count <= PERMIT_COUNT, "{file_count} files are open");
+            reads.as_mut().poll(context)
+        });
+        for result in results.await {
+            assert_eq!(result.unwrap().data, "data");
         }
     }
 

@@ -37,7 +37,11 @@ impl RemoteStore {
                 })
             })
         });
-        self.await_request(key, 0, async { Ok(sync.await) }).await?
+        let request = async {
+            let _permit = self.acquire_file_permit().await;
+            Ok(sync.await)
+        };
+        self.await_request(key, 0, request).await?
     }
 
     /// Removes the staging files of killed writers, and does nothing on S3. A writer that was only

@@ -18,7 +18,7 @@ use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use walbroker_catalog::CatalogPosition;
 use walbroker_core::retry_budget::TRIAL_INTERVAL;
 use walbroker_core::{CatalogVersion, ClusterId};
@@ -213,6 +213,17 @@ impl RemoteStore {
     /// Returns `None` for S3.
     pub(crate) fn get_directory(&self) -> Option<&std::path::Path> {
         self.shared.directory.as_deref()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_pools(&self) -> &ConnectionPools {
+        &self.shared.pools
+    }
+
+    /// Waits until a read of a directory may open a file. On S3, the HTTP client takes the permit.
+    pub(crate) async fn acquire_file_permit(&self) -> Option<OwnedSemaphorePermit> {
+        self.shared.directory.as_ref()?;
+        Some(self.shared.pools.acquire_permit().await)
     }
 
     pub(crate) fn get_pending_uploads(&self) -> &PendingUploads {
@@ -470,11 +481,13 @@ impl RemoteStore {
         range: Option<Range<u64>>,
     ) -> Result<ObjectPart, StoreError> {
         let path = Path::from(key);
-        let request = self
-            .shared
-            .backend
-            .get_opts(&path, GetOptions::new().with_range(range));
-        let reply = self.await_request(key, 0, request).await?;
+        let request = async {
+            let permit = self.acquire_file_permit().await;
+            let options = GetOptions::new().with_range(range);
+            Ok((permit, self.shared.backend.get_opts(&path, options).await?))
+        };
+        // The reply keeps its file open until the body is read.
+        let (_permit, reply) = self.await_request(key, 0, request).await?;
         let byte_count = reply.range.end - reply.range.start;
         Ok(ObjectPart {
             object_bytes: reply.meta.size,
@@ -495,7 +508,10 @@ impl RemoteStore {
         let mut objects = Vec::new();
         if let Some(directory) = self.shared.directory.clone() {
             let owned_prefix = prefix.to_owned();
-            let listing = run_blocking(move || list_files(&directory, &owned_prefix)).map(Ok);
+            let listing = async {
+                let _permit = self.acquire_file_permit().await;
+                Ok(run_blocking(move || list_files(&directory, &owned_prefix)).await)
+            };
             objects = self.await_request(prefix, LISTING_BYTES, listing).await??;
         } else {
             let mut listing = self.shared.backend.list(Some(&Path::from(prefix)));
