@@ -114,7 +114,10 @@ pub(super) fn authorize_request(
 pub(super) fn is_follower_request(replica: &Replica, body: &RequestBody) -> bool {
     match body {
         RequestBody::Subscribe(subscribe) => replica.is_follower_epoch(subscribe.epoch),
-        RequestBody::Recover(_) => matches!(replica.spec.consumer, ConsumerSpec::Shard(_)),
+        // Past and inherited pages need the bytes of the incomplete segment.
+        RequestBody::Recover(_) | RequestBody::Read(_) | RequestBody::GetState => {
+            matches!(replica.spec.consumer, ConsumerSpec::Shard(_))
+        }
         _ => false,
     }
 }

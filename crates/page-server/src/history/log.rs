@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio_util::sync::CancellationToken;
 use walbroker_core::Lsn;
 use walbroker_page_core::{PageHistory, RangeReplay, RecordDecoder};
 use walbroker_remote_store::StoreError;
 
 use super::{History, HistoryError, Source};
+use crate::shared::join_task;
 
 const MAX_CHUNK_BYTES: u64 = 2 << 20;
 const MAX_CONCURRENT_CHUNKS: usize = 2;
@@ -24,6 +26,7 @@ fn split_range(range: Range<Lsn>, byte_count: u64) -> impl Iterator<Item = Range
 
 impl History {
     /// Returns the changes in `range`, which is no longer than a layer, from the cache or the log.
+    /// A replay that has begun outlives its caller, so that a repeated read finds the result.
     pub(super) async fn get_tail(
         self: &Arc<Self>,
         source: &Source,
@@ -31,16 +34,23 @@ impl History {
         is_cache_only: bool,
     ) -> Result<Arc<RangeReplay>, HistoryError> {
         let key = (source.get_history()).locate_layer(Some(range.start), range.end);
-        if is_cache_only {
-            return self.tails.get(&key).ok_or(HistoryError::Uncached);
+        let cached = self.tails.get(&key);
+        if cached.is_some() || is_cache_only {
+            return cached.ok_or(HistoryError::Uncached);
         }
         let (history, source) = (self.clone(), source.clone());
-        let replay = async move {
-            let _permit = history.replay_queue.wait_for_turn(source.spec.tenant).await;
-            (history.replay_range(&source, range, None).await).map(Arc::new)
-        };
-        let replay = async { self.run_task(Box::pin(replay)).await };
-        self.tails.get_or_insert_async(&key, replay).await
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.clone().drop_guard();
+        let task = self.runtime.spawn(Box::pin(async move {
+            let replay = async {
+                let turn = history.replay_queue.wait_for_turn(source.spec.tenant);
+                let permit = cancellation.run_until_cancelled(turn).await;
+                let _permit = permit.ok_or(HistoryError::Uncached)?;
+                (history.replay_range(&source, range, None).await).map(Arc::new)
+            };
+            history.tails.get_or_insert_async(&key, replay).await
+        }));
+        join_task(task).await
     }
 
     /// Returns the encoded changes of one page in `range`, in bounded memory.
@@ -94,6 +104,13 @@ impl History {
         match Box::pin(log.read_segment_range(range.clone())).await {
             // On a directory, an upload stores the checksums after the segment.
             Err(StoreError::NotFound { .. } | StoreError::MissingChecksums { .. }) => {
+                // The store has every inherited byte, also while no replica of an ancestor answers.
+                let branch = source.catalog.get_branch(spec.id);
+                if branch.is_some_and(|branch| range.end <= branch.fork_lsn)
+                    && let Ok(bytes) = Box::pin(log.read_partial_range(range.clone())).await
+                {
+                    return Ok(bytes);
+                }
                 (self.reader.read_range(spec.id, range).await)
                     .map_err(|error| HistoryError::Log(Arc::new(error)))
             }

@@ -103,7 +103,7 @@ impl History {
             return Box::pin(std::future::ready(cached.ok_or(HistoryError::Uncached)));
         }
         let build = async move {
-            let delta = match self.find_unchanged_delta(source, snapshot, request).await? {
+            let delta = match self.find_unchanged_delta(source, snapshot, request).await {
                 Some(delta) => delta,
                 None => {
                     let (history, source) = (self.clone(), source.clone());
@@ -126,16 +126,12 @@ impl History {
         source: &Source,
         snapshot: Layer,
         mut request: Request,
-    ) -> Result<Option<Vec<u8>>, HistoryError> {
+    ) -> Option<Vec<u8>> {
         request.ancestor_count += 1;
         let spec = source.catalog.get_timeline(snapshot.timeline);
         // A branch's own snapshot is what its current pages rest on.
         let is_own_base = snapshot.end_lsn == source.get_history().get_first_lsn();
-        let Some(spec) =
-            spec.filter(|_| request.ancestor_count <= MAX_ANCESTOR_COUNT && !is_own_base)
-        else {
-            return Ok(None);
-        };
+        let spec = spec.filter(|_| request.ancestor_count <= MAX_ANCESTOR_COUNT && !is_own_base)?;
         let (lsn, deadline) = (snapshot.end_lsn, Instant::now() + CURRENT_PAGE_TIMEOUT);
         let read_current_page = async {
             let (reply, receiver) = oneshot::channel();
@@ -155,18 +151,17 @@ impl History {
             let base = self.loader.load_base(&page, deadline).await.ok()?;
             (base.lsn <= page.recent.lsn).then(|| page.list_deltas(&base).concat())
         };
-        let Ok(Some(delta)) = timeout_at(deadline, read_current_page).await else {
-            return Ok(None);
-        };
+        let delta = timeout_at(deadline, read_current_page).await.ok()??;
         if has_page_image(&delta) {
-            return Ok(Some(delta));
+            return Some(delta);
         }
         let author = Source {
             spec,
             ..source.clone()
         };
-        let inherited = self.get_inherited_delta(&author, lsn, request).await?;
-        Ok(Some([&inherited[..], &delta].concat()))
+        // Only this shortcut depends on the author's replicas.
+        let inherited = self.get_inherited_delta(&author, lsn, request).await;
+        Some([&inherited.ok()?[..], &delta].concat())
     }
 
     async fn read_layers(

@@ -4,11 +4,14 @@ use walbroker_core::{Lsn, NodeId};
 use walbroker_harness::faults::{LinkConditions, Network};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
 use walbroker_local_cluster::{FIRST_PAGE_SERVER_ID, NodeName};
-use walbroker_page_core::PAGE_SIZE;
+use walbroker_page_core::{PAGE_SIZE, Record};
 use walbroker_proto::v1::GetPageRequest;
+use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_remote_store::keys::CATALOG_PREFIX;
 
-use super::fixture::{FIRST_SERVER_ID, Fixture, ModelTimeline, PAGE_COUNT, create_cluster};
+use super::fixture::{
+    FIRST_SERVER_ID, Fixture, ModelTimeline, PAGE_COUNT, create_cluster, encode_record,
+};
 use super::shard_moves::{call_first_server, read_first_server, wait_for_shard_counts};
 use crate::support::{TIMEOUT, wait_until};
 
@@ -315,4 +318,36 @@ async fn without_followers_a_standby_serves_before_any_takeover() {
     fixture.store.remove_fault(fault);
     wait_for_shard_counts(&fixture, &[0, 32]).await;
     fixture.wait_until_trimmed().await;
+}
+
+#[tokio::test]
+async fn owner_and_follower_read_past_pages_of_an_incomplete_segment_with_tls() {
+    let mut fixture =
+        Fixture::start(|settings| (settings.page_server_count, settings.use_tls) = (2, true)).await;
+    fixture.append_updates().await;
+    let timeline = &fixture.timelines[0];
+    // A later change keeps the current page from serving the read.
+    let record = encode_record(Record::Update {
+        page_number: 0,
+        offset: 0,
+        data: b"later",
+    });
+    let request = GetPageRequest {
+        timeline: timeline.spec.id.to_string(),
+        min_lsn: timeline.get_commit_lsn().0,
+        ..GetPageRequest::default()
+    };
+    timeline.writer.append(record).await.unwrap();
+    wait_for_followers(&fixture, 0..2).await;
+    for server in [0, 1].map(get_server) {
+        let address = fixture.cluster.get_node(server).address.to_string();
+        let transport = fixture.client.get_transport();
+        let channel = transport.create_lazy_channel(&address, server.to_identity());
+        let mut pages = PagesClient::new(channel.unwrap());
+        wait_until("the server returns the past page", async || {
+            let response = pages.get_past_page(request.clone()).await;
+            response.is_ok_and(|response| response.get_ref().data == timeline.pages[0])
+        })
+        .await;
+    }
 }

@@ -3,14 +3,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use tonic::Code;
 use walbroker_client::{PageReadError, PageReader};
-use walbroker_core::{Lsn, NodeId, TenantId};
+use walbroker_core::{Lsn, NodeId, TenantId, TimelineId};
 use walbroker_harness::store_service::{FaultRule, StoreFault};
+use walbroker_local_cluster::NodeName;
 use walbroker_page_core::Record;
 use walbroker_proto::v1::pages_client::PagesClient;
 use walbroker_proto::{Identity, MAX_STREAM_COUNT, Transport, v1};
 
-use super::fixture::{FIRST_SERVER_ID, Fixture, encode_record};
-use crate::support::{TIMEOUT, create_timelines};
+use super::fixture::{FIRST_SERVER, FIRST_SERVER_ID, Fixture, encode_record};
+use crate::support::{TIMEOUT, TestCluster, collect_output, create_timelines, wait_until};
 
 #[tokio::test]
 async fn read_waits_for_min_lsn_and_times_out_beyond_the_log() {
@@ -218,4 +219,63 @@ async fn first_grpc_read_finds_a_timeline_that_the_server_has_not_heard_of() {
     }
     let status = read_page("f".repeat(32)).await.unwrap().unwrap_err();
     assert_eq!(status.code(), Code::NotFound, "{status}");
+}
+
+#[tokio::test]
+async fn branch_with_pages_loses_its_disks_and_is_repaired_while_its_child_serves_pages() {
+    let mut cluster = TestCluster::start(|_| {}).await;
+    let create_branch = async |cluster: &TestCluster, parent: &str| {
+        let arguments = ["timeline", "branch", parent, "--pages"];
+        cluster.run_command(&arguments).await.trim().to_owned()
+    };
+    let root = cluster.run_command(&["timeline", "create"]).await;
+    (cluster.run_command(&["page", "write", root.trim(), "1", "inherited"])).await;
+    let parent = &create_branch(&cluster, root.trim()).await;
+    (cluster.run_command(&["page", "write", parent, "2", "own"])).await;
+    for id in 4..=6 {
+        let name = NodeName::LogNode(NodeId(id));
+        cluster.add_node(name, &format!("rack-{}", id - 3)).unwrap();
+        cluster.start_node(name).await.unwrap();
+    }
+    let (client, mut child) = (cluster.connect_client().await, String::new());
+    wait_until("a branch shares no node with its parent", async || {
+        child = create_branch(&cluster, parent).await;
+        let id: TimelineId = child.parse().unwrap();
+        let members = client.find_timeline(id).await.unwrap().membership.members;
+        let is_disjoint = members.iter().all(|node| node.0 > 3);
+        if !is_disjoint {
+            let catalog = client.get_catalog_client();
+            catalog.delete_timelines(&[id]).await.unwrap();
+        }
+        is_disjoint
+    })
+    .await;
+    // The restart checkpoints the parent, and empties the caches.
+    cluster.stop_node(FIRST_SERVER).await.unwrap();
+    cluster.start_node(FIRST_SERVER).await.unwrap();
+    let lost_nodes = [1, 2, 3].map(|id| NodeName::LogNode(NodeId(id)));
+    for name in lost_nodes {
+        cluster.get_node_mut(name).kill_process().unwrap();
+        cluster.get_node_mut(name).wipe_disk().unwrap();
+    }
+    for name in lost_nodes {
+        cluster.start_node(name).await.unwrap();
+    }
+
+    let read_output = async |arguments: &[&str]| {
+        let command = cluster.build_command(arguments);
+        collect_output(command, &[]).await.stdout
+    };
+    wait_until("the child serves its inherited page", async || {
+        let page = read_output(&["page", "get", &child, "1", "--raw"]).await;
+        page.starts_with(b"inherited")
+    })
+    .await;
+    let log = read_output(&["timeline", "read", &child, "--timeout=60s"]).await;
+    assert!(log.windows(3).any(|bytes| bytes == b"own"));
+    wait_until("the parent has resumed with its log", async || {
+        read_output(&["timeline", "repair", "--all-empty", "--accept-loss"]).await;
+        read_output(&["timeline", "read", parent, "--timeout=3s"]).await == log
+    })
+    .await;
 }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use walbroker_core::Lsn;
 use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
 use walbroker_page_core::{PAGE_SIZE, Record};
-use walbroker_remote_store::keys::CHECKPOINTS_PREFIX;
+use walbroker_remote_store::keys::{CHECKPOINTS_PREFIX, format_segment_prefix};
 
 use super::fixture::{FIRST_SERVER_ID, Fixture, create_checkpoint_fault, encode_record};
 use super::shard_moves::{start_owner_and_successor, wait_for_shard_counts};
@@ -220,4 +220,29 @@ async fn reads_that_fail_in_the_store_keep_their_connection() {
     assert!(results.iter().any(Result::is_err), "every page is cached");
     let count = list_connections().difference(&earlier_connections).count();
     assert!(count < 10, "the reader opened {count} connections");
+}
+
+#[tokio::test]
+async fn replay_of_a_past_page_outlives_the_timeouts_of_its_reads() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    for _ in 0..20 {
+        fixture.timelines[0].append_updates().await;
+    }
+    let timeline = &fixture.timelines[0];
+    let (id, lsn) = (timeline.spec.id, timeline.get_commit_lsn());
+    let expected = timeline.pages[0].clone();
+    let record = fixture.timelines[0].update_page(0, 0, b"later");
+    fixture.timelines[0].writer.append(record).await.unwrap();
+    fixture.wait_until_trimmed().await;
+    // The replay reads over 20 segments, two at a time.
+    fixture.store.add_fault(FaultRule {
+        key_prefix: format_segment_prefix(id),
+        methods: vec![RequestMethod::Get],
+        ..FaultRule::new(StoreFault::Latency(Duration::from_millis(300)))
+    });
+    wait_until("a repeated read returns the page", async || {
+        let page = (fixture.reader).get_past_page(id, 0, lsn, Duration::from_secs(1));
+        page.await.is_ok_and(|page| page.data == expected)
+    })
+    .await;
 }
