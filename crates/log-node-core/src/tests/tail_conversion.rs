@@ -139,6 +139,23 @@ fn read_of_many_extents_returns_a_prefix() {
 }
 
 #[test]
+fn fork_stores_the_bytes_of_extents_before_their_conversion_is_due() {
+    let (mut node, objects) = start_fragmented_node();
+    node.context.format_level = FormatLevel::TAGGED;
+    node.update_replica(TIMELINE, |replica, context| {
+        (replica.handle_archive(context, SessionId(0), Lsn(EXTENT_COUNT))).unwrap()
+    });
+    let plan = std::iter::from_fn(|| node.poll_action()).find_map(|action| match action {
+        Action::Archive { plan, .. } => Some(plan),
+        _ => None,
+    });
+    assert_eq!(
+        read_plan(&objects, &plan.unwrap()),
+        Vec::from_iter(0..EXTENT_COUNT)
+    );
+}
+
+#[test]
 fn extents_are_converted_after_the_gate_despite_failures_and_only_then_deleted() {
     let (mut node, objects) = start_fragmented_node();
     let (gate_time, mut attempt_count) = (Instant::ZERO + Duration::from_mins(10), 0);

@@ -128,7 +128,8 @@ impl Replica {
         }
         let is_archived = lsn <= range.start;
         let block_lsn = Lsn(range.start.0 - range.start.0 % BLOCK_BYTES);
-        range.start = block_lsn.max(segment_lsn).max(view.stored_range.start);
+        // Unarchived bytes below the disk's start are in tail objects, and must not be skipped.
+        range.start = (block_lsn.max(segment_lsn).max(view.stored_range.start)).min(range.start);
         range.end = range.end.min(range.start + MAX_TASK_BYTES);
         match merge_range.filter(|merged| merged.start >= segment_lsn) {
             Some(merged) if merged.end == range.start => Some(merged.start..range.end),
