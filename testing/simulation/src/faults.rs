@@ -154,6 +154,11 @@ impl Simulation {
         self.send_input(node, Input::Drain);
     }
 
+    /// Tells a log node that its store is a copy, or the original again.
+    pub fn set_store_suspended(&mut self, node: NodeId, is_suspended: bool) {
+        self.send_input(node, Input::StoreSuspension(is_suspended));
+    }
+
     /// Returns whether a draining log node has nothing left to hand over.
     pub fn is_drained(&self, node: NodeId) -> bool {
         self.find_process::<LogNodeProcess>(node)

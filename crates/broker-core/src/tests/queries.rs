@@ -1,5 +1,7 @@
 //! Subscribers of idle timelines, on which nodes publish only when asked.
 
+use std::collections::BTreeSet;
+
 use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::{Lsn, Membership, NodeId, TenantId};
 
@@ -85,4 +87,28 @@ fn timeline_that_wakes_during_an_answer_stays_registered() {
         .publish_progress(TIMELINE, create_progress(9));
     network.run_millis(200);
     assert_eq!(network.get_lsn(observer, TIMELINE, 1), Some(9));
+}
+
+#[test]
+fn known_issue_queries_beyond_16384_at_once_never_reach_a_node() {
+    let count_received_queries = |subscription_count: u128| {
+        let mut network = Network::with_nodes(1, &[1]);
+        let observer = add_observer(&mut network);
+        answer_queries(&mut network, 0);
+        for id in 0..subscription_count {
+            let timeline = ((1 << 64) + id).into();
+            network.clients[observer].state.subscribe_timeline(timeline);
+        }
+        let receive_queries = |_| {
+            network.run_millis(5000);
+            network.clients[0].state.take_queries()
+        };
+        BTreeSet::from_iter((0..4).flat_map(receive_queries)).len()
+    };
+    assert_eq!(count_received_queries(16_384), 16_384);
+    assert_eq!(
+        count_received_queries(16_400),
+        16_384,
+        "known issue no longer shows: remove it from docs/known-issues.md and invert this test"
+    );
 }

@@ -150,6 +150,32 @@ fn timelines_without_a_consumer_spread_over_the_fleet_and_can_move() {
 }
 
 #[test]
+fn known_issue_timelines_of_an_external_consumer_use_only_18_nodes() {
+    let count_used_nodes = |consumer| {
+        let mut catalog = build_catalog(3, 3, 0, 0);
+        let build_request = |id: u128| TimelineRequest {
+            consumer: Some(consumer),
+            ..TimelineRequest::new(id.into())
+        };
+        create_timelines(&mut catalog, &Vec::from_iter((1..=2400).map(build_request))).unwrap();
+        let registrations = (3..24).map(|id| register_log_node(id, id % 3));
+        catalog.apply_changes(registrations).unwrap();
+        execute_plans(&mut catalog, |catalog| {
+            catalog.plan_rebalance(|_| true, |_, _| true)
+        });
+        (0..24)
+            .filter(|&id| catalog.get_replica_count(NodeId(id)) > 0)
+            .count()
+    };
+    assert_eq!(count_used_nodes(ConsumerSpec::NONE), 24);
+    assert_eq!(
+        count_used_nodes(ConsumerSpec::External(NodeId(5000))),
+        18,
+        "known issue no longer shows: remove it from docs/known-issues.md and invert this test"
+    );
+}
+
+#[test]
 fn other_fleets_are_even_and_have_bounded_peers() {
     for (log_node_count, rack_count, page_server_count) in [
         (3, 3, 1),

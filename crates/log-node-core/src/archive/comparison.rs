@@ -286,6 +286,6 @@ impl Replica {
     }
 }
 
-fn may_compare(context: &Context) -> bool {
+pub(super) fn may_compare(context: &Context) -> bool {
     !context.store.is_suspended && !context.is_draining
 }

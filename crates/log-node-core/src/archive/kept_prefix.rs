@@ -9,6 +9,7 @@ use walbroker_core::coverage::mark_branch;
 use walbroker_core::storage::MAX_SKIPPED_BYTES;
 use walbroker_core::{FormatLevel, Lsn};
 
+use super::comparison::may_compare;
 use crate::context::Context;
 use crate::replica::Replica;
 
@@ -39,7 +40,9 @@ impl Replica {
             return true;
         }
         // A working store answers soon, and the disk then needs no gap.
-        let is_store_failing = context.store.has_comparison_failed || self.has_comparison_failed();
+        let is_store_failing = context.store.has_comparison_failed
+            || self.has_comparison_failed()
+            || !may_compare(context);
         self.prepare_discard(context) || (is_store_failing && self.keep_prefix(context, lsn))
     }
 

@@ -1,4 +1,4 @@
-//! A verified replica that reaches no peer fetches the missing part of its writer's log through that writer.
+//! A verified replica that no peer supplies fetches the missing part of its writer's log through that writer.
 //!
 //! It takes only bytes, of the history that it already follows. Promises, state transfers and
 //! reconciliations rest on a peer's own answer, and still need a link.
@@ -12,12 +12,13 @@ use crate::replica::Replica;
 
 impl Replica {
     pub(super) fn request_backfill(&mut self, context: &mut Context) {
+        let donor_count = self.iter_donors(context).count();
         if self.is_verified()
             && self.acceptor.end_lsn < self.get_announced_lsn()
-            && self.iter_donors(context).next().is_none()
             && self.has_writer(context)
             && let Some(session) = self.writer_session
             && let Some(catch_up) = &mut self.catch_up
+            && catch_up.has_missed_each_donor(donor_count)
             && catch_up.start_backfill(context.now, self.acceptor.end_lsn)
         {
             let fetch = self.build_fetch_with_limit(self.get_available_bytes(context));

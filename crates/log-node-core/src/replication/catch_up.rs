@@ -107,6 +107,11 @@ impl CatchUp {
         self.miss_count > 0
     }
 
+    /// Returns whether the last `donor_count` attempts, which ask the donors in turn, have brought nothing.
+    pub(super) fn has_missed_each_donor(&self, donor_count: usize) -> bool {
+        self.miss_count as usize >= donor_count
+    }
+
     pub(super) fn is_deferred(&self) -> bool {
         self.step == Step::Queued(Priority::Deferred)
     }

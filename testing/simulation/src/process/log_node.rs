@@ -340,6 +340,7 @@ impl Process for LogNodeProcess {
                 }
             }
             Input::Completion(completion) => self.node.handle_completion(now, completion),
+            Input::StoreSuspension(is_suspended) => self.node.set_store_suspended(is_suspended),
             Input::Drain => self.node.start_draining(now),
             input => unreachable!("a log node received {input:?}"),
         }

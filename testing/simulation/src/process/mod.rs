@@ -51,6 +51,8 @@ pub(crate) enum Input {
     Task(Action),
     Completion(Completion),
     Drain,
+    /// Whether a log node's store is suspended from now on.
+    StoreSuspension(bool),
     Open(TimelineId),
     Seal(TimelineId),
     /// The operator starts to create a branch.

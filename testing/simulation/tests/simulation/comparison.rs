@@ -583,3 +583,56 @@ fn known_issue_uncompared_segments_fill_the_disk_budget_during_a_store_outage() 
         "known issue no longer shows: uncompared segments block no commit of another timeline; remove it from docs/known-issues.md and invert this test"
     );
 }
+
+#[test]
+fn replica_with_a_suspended_store_keeps_its_segment_and_catches_up() {
+    let mut simulation = start_scenario(0);
+    simulation.set_store_suspended(ABSENT_NODE, true);
+    let kept_lsn = simulation.commit_bytes(SEGMENT_BYTES);
+    simulation.wait_until(10, |it| get_absent_commit_lsn(it) == kept_lsn);
+    simulation.add_fault(Fault::Pause(ABSENT_NODE));
+    simulation.run_seconds(20);
+    let end_lsn = simulation.commit_bytes(2 * SEGMENT_BYTES);
+    simulation.wait_until(40, |simulation| {
+        (MEMBERS[..2].iter())
+            .all(|&node| simulation.get_disk_range(node, TIMELINE).start == end_lsn)
+    });
+    simulation.remove_fault(Fault::Pause(ABSENT_NODE));
+    simulation.run_seconds(20);
+    simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+    simulation.commit_bytes(10);
+    let kept_range = simulation.get_disk_range(ABSENT_NODE, TIMELINE);
+    assert_eq!(kept_range, Lsn(0)..kept_lsn);
+    simulation.set_store_suspended(ABSENT_NODE, false);
+    simulation.check_recovery();
+}
+
+#[test]
+fn known_issue_catch_up_needs_the_store_for_offloaded_bytes_of_an_uploaded_segment() {
+    let is_blocked_at = |end_lsn: Lsn| {
+        let mut simulation = start_small_disks(1500);
+        simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
+        let offloaded_lsn = simulation.commit_bytes(900);
+        simulation.run_seconds(15);
+        // Without a checkpoint, the peers cannot trim the rest of the segment.
+        for server in PAGE_SERVERS {
+            simulation.stop_node(server, Shutdown::Crash);
+        }
+        simulation.commit_bytes(end_lsn - offloaded_lsn);
+        simulation.run_seconds(15);
+        for &node in &MEMBERS[..2] {
+            let disk_range = simulation.get_disk_range(node, TIMELINE);
+            assert_eq!(disk_range, offloaded_lsn..end_lsn);
+        }
+        return_during_store_outage(&mut simulation);
+        simulation.stop_node(MEMBERS[0], Shutdown::Crash);
+        let is_blocked = is_append_blocked(&mut simulation, 10);
+        simulation.check_recovery();
+        is_blocked
+    };
+    assert!(!is_blocked_at(Lsn(SEGMENT_BYTES - 20)));
+    assert!(
+        is_blocked_at(Lsn(SEGMENT_BYTES + 20)),
+        "known issue no longer shows: a replica passes the offloaded bytes of an uploaded segment without the store; remove it from docs/known-issues.md and invert this test"
+    );
+}

@@ -346,6 +346,25 @@ fn open_writer_commits_with_a_lagging_replica_without_a_link() {
 }
 
 #[test]
+fn lagging_replica_is_backfilled_beside_a_live_peer_that_lacks_the_bytes() {
+    let [first, lagging, wiped] = MEMBERS;
+    let mut simulation = start_with_unlinked_lagging_replica(200);
+    simulation.stop_node(WRITER, Shutdown::Crash);
+    assert!(simulation.lose_disk(wiped, DiskLoss::Wipe));
+    for (from, to) in [(first, wiped), (wiped, first)] {
+        simulation.add_fault(Fault::Cut { from, to });
+    }
+    simulation.start_node(wiped);
+    simulation.run_seconds(1);
+    assert_eq!(simulation.get_disk_range(lagging, TIMELINE).end, Lsn(100));
+    simulation.open_timeline(RIVAL_WRITER, TIMELINE);
+    simulation.wait_until(5, |it| it.get_count("writer.Opened") == 2);
+    simulation.append_bytes(RIVAL_WRITER, TIMELINE, 50);
+    simulation.wait_until(1, |it| it.get_committed_lsn(TIMELINE) == Lsn(350));
+    simulation.check_recovery();
+}
+
+#[test]
 fn seal_completes_on_two_unequal_replicas_without_a_link() {
     let mut simulation = start_with_unlinked_lagging_replica(200);
     simulation.stop_node(WRITER, Shutdown::Crash);

@@ -4,6 +4,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use walbroker_catalog::Change;
+use walbroker_core::Lsn;
 use walbroker_simulation::*;
 
 use crate::scenario::*;
@@ -86,4 +87,34 @@ fn deleted_bytes_survive_a_crash_of_all_replicas_before_their_reports() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn known_issue_usage_waits_for_a_dead_node_if_its_peer_missed_a_deleted_timeline() {
+    let count_bytes = |misses_timeline: bool| {
+        let (mut simulation, [_, restarted, dead]) = (start_scenario(0), MEMBERS);
+        simulation.commit_bytes(APPEND_BYTES);
+        simulation.stop_node(dead, Shutdown::Crash);
+        simulation.run_seconds(10);
+        simulation.stop_node(restarted, Shutdown::Crash);
+        let timeline = simulation.create_timeline(MEMBERS, Lsn(0));
+        if !misses_timeline {
+            simulation.start_node(restarted);
+        }
+        simulation.run_seconds(2);
+        assert!(simulation.commit_change(Change::DeleteTimeline(timeline)));
+        simulation.start_node(restarted);
+        simulation.run_seconds(45);
+        let byte_count = simulation.count_appended_bytes(Duration::ZERO);
+        simulation.check_recovery();
+        let final_count = simulation.count_appended_bytes(Duration::ZERO);
+        assert_eq!(final_count, Some(APPEND_BYTES));
+        byte_count
+    };
+    assert_eq!(count_bytes(false), Some(APPEND_BYTES));
+    assert_eq!(
+        count_bytes(true),
+        None,
+        "known issue no longer shows: usage is known beside one dead node; remove it from docs/known-issues.md and invert this test"
+    );
 }
