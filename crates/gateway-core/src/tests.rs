@@ -1,5 +1,7 @@
 //! The sequencer's decisions, with a driver that records them.
 
+use std::cell::RefCell;
+
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::{Membership, NodeId};
 
@@ -32,6 +34,8 @@ struct MockDriver {
     actions: Vec<Action>,
     is_full: bool,
     cancelled_ids: Vec<u32>,
+    /// Where each waiter that `is_cancelled` has examined was in memory.
+    waiter_addresses: RefCell<FxHashSet<*const u32>>,
 }
 
 impl Driver for MockDriver {
@@ -58,6 +62,7 @@ impl Driver for MockDriver {
     }
 
     fn is_cancelled(&self, id: &u32) -> bool {
+        self.waiter_addresses.borrow_mut().insert(id);
         self.cancelled_ids.contains(id)
     }
 
@@ -346,3 +351,55 @@ fn read_for_the_successor_does_not_answer_a_deposed_writer() {
     );
     assert_eq!(fixture.finish_read(3, "def"), []);
 }
+
+/// A removal from the middle shifts all later requests, so each is examined at the same address.
+#[test]
+fn known_issue_each_cancelled_request_moves_all_later_ones() {
+    const WAITING_COUNT: u32 = 100;
+    let mut fixture = Fixture::open();
+    let submitted_count = 2 * WAITING_COUNT;
+    for index in 0..submitted_count + WAITING_COUNT {
+        fixture.driver.is_full = index >= submitted_count;
+        fixture.append_data(index + 1, index.into(), "a");
+    }
+    fixture.driver.cancelled_ids = Vec::from_iter(1..=submitted_count + WAITING_COUNT);
+    fixture.driver.waiter_addresses.take();
+    assert_eq!(fixture.advance_time(Duration::ZERO), []);
+    let address_count = fixture.driver.waiter_addresses.take().len();
+    assert_eq!(address_count, 1, "{FIXED_MESSAGE}");
+}
+
+#[test]
+fn known_issue_opening_waits_while_the_old_writer_commits_its_backlog() {
+    let mut fixture = Fixture::open();
+    for index in 0..10 {
+        fixture.append_data(index + 1, index.into(), "a");
+    }
+    let previous_term = None;
+    let actions = fixture.submit_request(11, Request::Open { previous_term });
+    assert_eq!(actions, [], "{FIXED_MESSAGE}");
+    for id in 1..10 {
+        let mut actions = fixture.advance_time(SETTINGS.timeout / 2);
+        actions.extend(fixture.commit_log(id.into()));
+        assert_eq!(actions, [build_commit(id)], "{FIXED_MESSAGE}");
+    }
+    let election = Action::Open(Delegation::Open);
+    assert!(fixture.commit_log(10).contains(&election));
+}
+
+#[test]
+fn known_issue_failed_comparison_fails_the_other_appends_of_its_timeline() {
+    let mut fixture = Fixture::open();
+    fixture.append_data(1, 0, "abc");
+    fixture.commit_log(3);
+    assert_eq!(fixture.append_data(2, 0, "abc"), [Action::Read(0..3)]);
+    fixture.append_data(3, 3, "d");
+    let (now, driver) = (fixture.now, &mut fixture.driver);
+    (fixture.sequencer).handle_read(now, driver, TIMELINE, Lsn(0), Err(()));
+    let actions = fixture.take_actions();
+    let failure = Action::Result(3, Err(Rejection::Driver(())));
+    assert!(actions.contains(&failure), "{FIXED_MESSAGE}: {actions:?}");
+}
+
+const FIXED_MESSAGE: &str =
+    "known issue no longer shows; remove it from docs/known-issues.md and invert this test";

@@ -832,3 +832,28 @@ fn consecutive_appends_of_a_timeline_share_a_request() {
     ];
     assert_eq!(Vec::from_iter(appends), expected);
 }
+
+#[test]
+fn known_issue_limited_tenant_with_many_timelines_leaves_no_buffer_to_a_later_one() {
+    let timeline_count = 7000;
+    let mut fleet = start_fleet(std::iter::repeat_n((1, 0), timeline_count));
+    limit_first_tenant(&mut fleet, 1000);
+    for index in 0..timeline_count {
+        fleet.append_record(index, 16 << 10);
+    }
+    fleet.run_steps(50, 0..0);
+    let (id, writer) = (
+        TimelineId::from(timeline_count as u128),
+        &mut fleet.writers[0],
+    );
+    let catalog = build_catalog(&[TimelineRequest {
+        tenant: TenantId(2),
+        ..TimelineRequest::new(id)
+    }]);
+    let spec = catalog.iter_timelines().next().unwrap();
+    writer.open_timeline(fleet.now, &spec, WriterId(1), Candidacy::Open);
+    assert!(
+        !writer.has_capacity(id, 1 << 20),
+        "known issue no longer shows: tenant 2 may append 1 MiB; remove it from docs/known-issues.md and invert this test"
+    );
+}

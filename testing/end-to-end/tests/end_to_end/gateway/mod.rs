@@ -6,6 +6,7 @@ mod commands;
 mod faults;
 mod faulty_tenant;
 mod holds;
+mod known_issues;
 mod language_clients;
 mod late_changes;
 mod limits;

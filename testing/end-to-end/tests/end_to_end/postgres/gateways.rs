@@ -318,3 +318,20 @@ async fn status_counts_a_database_only_for_the_gateway_that_ingests_it() {
     })
     .await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_delayed_removal_detaches_a_database_after_an_unchanged_init() {
+    let mut host = Host::start().await;
+    let primary = host.create_database("shop").await;
+    let client = host.cluster.connect_client().await;
+    // A `postgres remove` reads this version, and times out while its change is in transit.
+    let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
+    host.run_init(&primary, "shop").await;
+    let result =
+        walbroker_postgres::detach_database(&client, "shop", Some(catalog.get_version())).await;
+    result.expect(
+        "known issue no longer shows; remove it from docs/known-issues.md and invert this test",
+    );
+    host.wait_for_state("shop", "absent").await;
+}
