@@ -379,13 +379,18 @@ async fn confirm_commits(
     primary_lsn: &AtomicU64,
     status_request: &Notify,
 ) -> Result<Infallible, PostgresError> {
-    let (mut confirmed_lsn, mut stall_time) = (None, None);
+    let (mut confirmed_lsn, mut stall_time, mut request_time) = (None, None, Instant::now());
     loop {
         let commit_lsn = writer.get_commit_lsn();
         let lag_bytes = primary_lsn.load(Relaxed).saturating_sub(commit_lsn.0);
-        let is_stalled = confirmed_lsn.replace(commit_lsn) == Some(commit_lsn) && lag_bytes > 0;
+        let has_advanced = confirmed_lsn.replace(commit_lsn) != Some(commit_lsn);
+        let is_stalled = !has_advanced && lag_bytes > 0;
         // These updates postpone the primary's own requests, and its silence would look like a failure.
-        primary.send_status(commit_lsn, is_stalled).await?;
+        let needs_reply = is_stalled || has_advanced && request_time.elapsed() >= STATUS_INTERVAL;
+        if needs_reply {
+            request_time = Instant::now();
+        }
+        primary.send_status(commit_lsn, needs_reply).await?;
         handle.set_condition(Some(IngestionCondition::Streaming(lag_bytes)));
         if !is_stalled {
             stall_time = None;

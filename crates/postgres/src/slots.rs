@@ -111,8 +111,23 @@ impl<'a> SlotManager<'a> {
         lsn: Lsn,
     ) -> Result<(), PostgresError> {
         let (slot, replacement) = (SlotName::Ingest(timeline), SlotName::Replacement(timeline));
+        // An overlapping call can leave a replacement, which PostgreSQL 18 cannot move once invalidated.
+        if server.connection.read_slot(slot).await? != SlotState::Missing
+            && server.connection.read_slot(replacement).await? != SlotState::Missing
+            && !server.can_acquire_slot(replacement).await?
+        {
+            server.connection.drop_slot(replacement).await?;
+        }
         self.retain_wal(replacement, lsn).await?;
-        server.connection.drop_slot(slot).await?;
+        if let Err(error) = server.connection.drop_slot(slot).await {
+            // Another process streams from `slot`, and would leave the replacement to retain all WAL.
+            if error.is_slot_conflict()
+                && server.connection.read_slot(slot).await? != SlotState::Missing
+            {
+                server.connection.drop_slot(replacement).await?;
+            }
+            return Err(error);
+        }
         self.inherit_wal(server, replacement, slot, lsn).await?;
         server.connection.drop_slot(replacement).await
     }

@@ -193,11 +193,8 @@ impl<'a> Session<'a> {
             ));
         }
         let stream = WalStream::new(self.client, &mut self.lineage, number, lsn)?;
-        // At the end of its timeline, the command only names the next one.
-        let switch = match stream.find_switch().filter(|switch| switch.lsn == lsn) {
-            Some(switch) => Some(switch),
-            None => run_copy(receiver, sender, stream).await?,
-        };
+        // `pg_receivewal` requires the copy mode even at the end of its timeline.
+        let switch = run_copy(receiver, sender, stream).await?;
         let tag = "START_STREAMING";
         match switch {
             Some(TimelineSwitch { next_number, lsn }) => sender.queue_row(

@@ -99,10 +99,6 @@ impl<'a> WalStream<'a> {
         Ok(stream)
     }
 
-    pub(super) fn find_switch(&self) -> Option<TimelineSwitch> {
-        self.switch
-    }
-
     pub(super) fn get_sent_lsn(&self) -> Lsn {
         self.sent_lsn
     }

@@ -276,3 +276,22 @@ async fn ingest_reconnects_to_a_silent_primary() {
     assert!(read_log().contains("sent nothing for 4s"));
     fixture.insert_rows(1).await;
 }
+
+/// Each status postpones the primary's keepalives, so without a reply the stream would time out.
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn status_requests_a_reply_while_commits_advance() {
+    let mut fixture = Fixture::start().await;
+    reload_settings(&mut fixture.primary, "log_min_messages = debug2").await;
+    wait_until("a status with a new LSN requests a reply", async || {
+        fixture.insert_rows(1).await;
+        let log = read_server_log(&fixture.primary);
+        let statuses = log.lines().filter_map(|line| {
+            let (lsn, remainder) = line.split_once(" flush ")?.1.split_once(" apply ")?;
+            Some((lsn, remainder.contains("reply requested")))
+        });
+        let statuses = Vec::from_iter(statuses);
+        (statuses.windows(2)).any(|pair| pair[0].0 != pair[1].0 && pair[1].1)
+    })
+    .await;
+}

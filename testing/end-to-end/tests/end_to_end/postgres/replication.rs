@@ -19,9 +19,10 @@ use crate::support::{expect_failure, wait_until};
 const READER: Identity = Identity::Reader(TenantId(0));
 
 fn start_receiver(host: &Host, server: &LocalPostgres) -> ChildProcess {
-    server
-        .create_directory(&server.directory.join("received"))
-        .unwrap();
+    let directory = server.directory.join("received");
+    if !directory.exists() {
+        server.create_directory(&directory).unwrap();
+    }
     let conninfo = host
         .gateways
         .format_conninfo(&host.cluster, server, "shop", READER)
@@ -558,4 +559,32 @@ async fn standby_leaves_a_first_host_that_refuses_its_login() {
     host.start_standby(&mut standby, "shop").await;
     insert_rows(&primary, 1).await;
     wait_for_rows(&mut standby, 1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn receivewal_resumes_at_a_failover_on_a_segment_boundary() {
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    let receiver = start_receiver(&host, &primary);
+    wait_until("pg_receivewal streams", async || {
+        let log = receiver.read_log_tail().unwrap();
+        log.contains("starting log streaming")
+    })
+    .await;
+    let receive_segment = async |server: &LocalPostgres| {
+        insert_rows(server, 1).await;
+        let sql = "SELECT pg_walfile_name(pg_switch_wal() - 1)";
+        let name = server.run_query(sql).await.unwrap();
+        let path = server.directory.join("received").join(name);
+        wait_until("pg_receivewal has the segment", async || path.exists()).await;
+    };
+    receive_segment(&primary).await;
+    primary.stop_server(Signal::QUIT).await.unwrap();
+    drop(receiver);
+    host.run_failover(&standby, "shop").await;
+    let _receiver = start_receiver(&host, &primary);
+    receive_segment(&standby).await;
 }

@@ -242,3 +242,41 @@ async fn primary_keeps_its_slot_as_a_standby_of_its_own_timeline() {
     assert_eq!(list_slots(&fixture.primary).await, expected);
     fixture.insert_rows(1).await;
 }
+
+/// Only PostgreSQL 18 and later refuse to acquire an invalidated slot.
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn invalidated_slot_is_replaced_beside_an_invalidated_replacement() {
+    let mut fixture = Fixture::start().await;
+    let timeline = fixture.spec.id;
+    let slot = format!("walbroker_replacement_{timeline}");
+    let sql = format!("SELECT pg_create_physical_replication_slot('{slot}', true)");
+    fixture.primary.run_query(&sql).await.unwrap();
+    reload_settings(&mut fixture.primary, "max_slot_wal_keep_size = '4MB'").await;
+    wait_until("a checkpoint invalidates the replacement", async || {
+        fixture.insert_rows(10_000).await;
+        fixture.primary.run_query("CHECKPOINT").await.unwrap();
+        let sql =
+            format!("SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = '{slot}'");
+        fixture.primary.run_query(&sql).await.unwrap().is_empty()
+    })
+    .await;
+    fixture.ingest.kill_process().unwrap();
+    let primary = &mut fixture.primary;
+    let sql = "SELECT current_setting('server_version_num')::int >= 180000";
+    if primary.run_query(sql).await.unwrap() == "t" {
+        let settings = "wal_keep_size = '64MB'\nidle_replication_slot_timeout = '1s'";
+        reload_settings(primary, settings).await;
+        wait_until("a checkpoint invalidates both slots", async || {
+            primary.run_query("CHECKPOINT").await.unwrap();
+            let sql = "SELECT bool_and(wal_status = 'lost') FROM pg_replication_slots";
+            primary.run_query(sql).await.unwrap() == "t"
+        })
+        .await;
+        reload_settings(primary, "idle_replication_slot_timeout = 0").await;
+    }
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
+    let expected = format!("walbroker_{timeline}");
+    assert_eq!(list_slots(&fixture.primary).await, expected);
+}
