@@ -2,14 +2,19 @@
 
 use std::time::Duration;
 
+use tokio::time::Instant;
 use walbroker_catalog::Catalog;
 use walbroker_client::{Client, ClientError};
 use walbroker_core::TimelineId;
-use walbroker_core::protocol::IngestionState;
+use walbroker_core::protocol::{IngestionState, IngestionStatus};
+use walbroker_core::timeouts::INGESTION_REPORT_LIFETIME;
 
 use crate::lineage::Lineage;
 use crate::reports::IngestionReporter;
 use crate::{BACKUP_HOLD_PREFIX, PostgresError};
+
+/// The replicas keep the last report of a stream that has ended, as just after `postgres remove`.
+const STREAM_END_TIMEOUT: Duration = INGESTION_REPORT_LIFETIME.saturating_mul(3);
 
 /// Fails if one of `timelines` is ingested, or if a hold keeps its log. It waits up to `timeout` for
 /// the replicas. Their silence is no obstacle, because a timeline without a quorum must be deletable.
@@ -43,14 +48,30 @@ pub async fn require_unused(
         }
         postgres_timelines.push(timeline);
     }
+    require_no_stream(client, &postgres_timelines, timeout).await
+}
+
+/// Waits up to [`STREAM_END_TIMEOUT`] for the end of each stream.
+async fn require_no_stream(
+    client: &Client,
+    timelines: &[TimelineId],
+    timeout: Duration,
+) -> Result<(), PostgresError> {
     let reporter = IngestionReporter::start(client, None);
-    let statuses = reporter.query_statuses(&postgres_timelines, timeout).await;
-    for (timeline, status) in postgres_timelines.into_iter().zip(statuses) {
-        if status.is_some_and(|status| status.state == IngestionState::Streaming) {
-            return Err(PostgresError::StreamingTimeline(timeline));
+    let deadline = Instant::now() + STREAM_END_TIMEOUT;
+    let is_streaming = |status: &Option<IngestionStatus>| {
+        (status.as_ref()).is_some_and(|status| status.state == IngestionState::Streaming)
+    };
+    loop {
+        // Each query waits for the reporter's next interval.
+        let statuses = reporter.query_statuses(timelines, timeout).await;
+        let Some(index) = statuses.iter().position(is_streaming) else {
+            return Ok(());
+        };
+        if Instant::now() >= deadline {
+            return Err(PostgresError::StreamingTimeline(timelines[index]));
         }
     }
-    Ok(())
 }
 
 /// Fails if `timeline` is live, and no later timeline of its lineage is.

@@ -240,3 +240,15 @@ async fn listing_has_each_requested_name_once_and_in_order() {
     let names = listing.as_array().unwrap().iter().map(|row| &row["name"]);
     assert_eq!(Vec::from_iter(names), ["blog", "shop"]);
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn timeline_is_deleted_right_after_the_removal_of_its_database() {
+    let mut host = Host::start().await;
+    let _primary = host.create_database("shop").await;
+    let timeline = get_timeline(&host).await;
+    (host.cluster.run_command(&["postgres", "remove", "shop"])).await;
+    (host.cluster.run_command(&["timeline", "delete", &timeline])).await;
+    let listing = host.cluster.run_json_command(&["postgres", "list"]).await;
+    assert_eq!(listing, json!([]));
+}
