@@ -270,6 +270,13 @@ async fn ingest_wal(arguments: IngestArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// A server runs `restore_command` in its data directory. `pg_rewind` runs it anywhere, restores to
+/// `pg_wal/NAME`, and fails if a file of its target changes. It gets `pg_wal`, which has no server's files.
+fn find_data_directory<'a>(file_name: &str, output_path: &'a Path) -> &'a Path {
+    let is_rewind = output_path.ends_with(Path::new("pg_wal").join(file_name));
+    (output_path.parent().filter(|_| is_rewind)).unwrap_or(Path::new("."))
+}
+
 async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
     let RestoreArguments {
         database,
@@ -292,8 +299,8 @@ async fn restore_wal(arguments: RestoreArguments) -> anyhow::Result<()> {
             FATAL_RESTORE_CODE.into()
         });
     }));
-    // PostgreSQL runs the command in its data directory.
-    let (data_directory, timeout) = (Path::new("."), settings.timeout);
+    let data_directory = find_data_directory(&file_name, &output_path);
+    let timeout = settings.timeout;
     let timeline = match retry_operation(timeout, || find_timeline(&settings, &database)).await {
         Err(_) if prefetch => return Ok(()),
         result => result?,

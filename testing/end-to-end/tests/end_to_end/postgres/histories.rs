@@ -157,3 +157,24 @@ async fn former_primary_rejoins_although_its_shutdown_has_removed_wal() {
     standby.start_server().await.unwrap();
     wait_for_rows(&mut standby, 100_001).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn restore_for_a_rewind_prefetches_nothing_into_its_target() {
+    let mut fixture = Fixture::start().await;
+    let target = fixture.create_backup("standby.signal").await;
+    fixture.insert_rows(1).await;
+    let sql = "SELECT pg_walfile_name(pg_switch_wal())";
+    let name = fixture.primary.run_query(sql).await.unwrap();
+    fixture.insert_rows(1).await;
+
+    let output_path = target.data_directory.join("pg_wal").join(&name);
+    let timeline = fixture.spec.id.to_string();
+    let mut command =
+        (fixture.cluster).build_command(&["postgres", "restore-wal", &timeline, &name]);
+    command.arg(&output_path).arg("--profile");
+    command.arg(fixture.cluster.get_profile_path());
+    (read_output(command.current_dir(&target.data_directory)).await).unwrap();
+    assert_eq!(output_path.metadata().unwrap().len(), SEGMENT_BYTES);
+    assert!(!target.data_directory.join("base/pgsql_tmp").exists());
+}
