@@ -84,6 +84,7 @@ unsafe extern "C" fn initialize_module() {
         }
         // No standby can connect in single-user mode, or to a server that pg_upgrade runs.
         if !ffi::IsPostmasterEnvironment || ffi::IsBinaryUpgrade {
+            override_setting(c"synchronous_standby_names", c"");
             return;
         }
         standby_name::set_standby_name();

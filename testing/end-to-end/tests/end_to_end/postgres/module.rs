@@ -402,6 +402,12 @@ async fn reads_and_maintenance_need_no_ingest() {
         primary.run_query(sql).await.unwrap();
     }
 
+    insert_in_single_user_mode(primary).await;
+    fixture.restart_ingest();
+    assert_eq!(count_rows(&fixture.primary).await, "1001");
+}
+
+async fn insert_in_single_user_mode(primary: &mut LocalPostgres) {
     primary.stop_server(Signal::INT).await.unwrap();
     let mut input = tempfile::tempfile().unwrap();
     writeln!(input, "{INSERT}").unwrap();
@@ -411,8 +417,34 @@ async fn reads_and_maintenance_need_no_ingest() {
         .await
         .unwrap();
     primary.start_server().await.unwrap();
-    fixture.restart_ingest();
-    assert_eq!(count_rows(&fixture.primary).await, "1001");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn synchronous_commit_in_single_user_mode_does_not_wait() {
+    let mut fixture = Fixture::start().await;
+    let settings = "synchronous_standby_names = 'walbroker'\nsynchronous_commit = on";
+    fixture.primary.append_settings(settings).unwrap();
+    insert_in_single_user_mode(&mut fixture.primary).await;
+    fixture.insert_rows(1).await;
+    assert_eq!(count_rows(&fixture.primary).await, "2");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_demoted_primary_refuses_reads_until_a_failover() {
+    let mut fixture = Fixture::start().await;
+    fixture.insert_rows(1).await;
+    let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
+    let primary = &mut fixture.primary;
+    primary.write_file("primary/standby.signal", b"").unwrap();
+    let settings = format!("restore_command = {command}\nwalbroker.first_stream_timeout = 1");
+    restart_with_settings(primary, &settings).await;
+    let result = primary.run_query("SELECT count(*) FROM transfers").await;
+    assert!(
+        (result.as_ref()).is_err_and(|error| error.to_string().contains("cannot read")),
+        "known issue no longer shows: the query returns {result:?}; remove it from docs/known-issues.md and invert this test"
+    );
 }
 
 #[tokio::test]
