@@ -6,6 +6,8 @@
 
 **Cause.** `TimelineQueue::handle_read` passes any error of a comparison to `fail_requests`.
 
-**Open.** No fix has been tried. Only the compared append should fail.
+**Fix.** A comparison that finds expired bytes raises the queue's `start_lsn`. The existing rule then rejects only the appends below it, and the opening stays. It has no cost.
 
-**Test.** `known_issue_failed_comparison_fails_the_other_appends_of_its_timeline`. It fails if the read succeeds.
+**Open.** Any other error of a comparison, as in a store outage, still fails the timeline's other requests. They get `unavailable`, and clients repeat them.
+
+**Tests.** `repetition_of_expired_bytes_fails_alone`, and `known_issue_failed_comparison_fails_the_other_appends_of_its_timeline` for the remainder.

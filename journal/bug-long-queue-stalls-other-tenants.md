@@ -6,6 +6,9 @@
 
 **Cause.** `TimelineQueue` keeps submitted and waiting requests in one `VecDeque`, and removes each cancelled or finished one from the middle, without yielding.
 
-**Open.** No fix has been tried. Two queues would make each removal one at a front.
+**Fix.** Submitted and waiting requests have separate queues, and leave only at their fronts. In one run of the tester's script on a loaded machine, the longest append fell from 5.9 s to 0.1 s.
+An election still visits each queued request once.
 
-**Test.** `known_issue_each_cancelled_request_moves_all_later_ones`. It fails if no append is submitted.
+**Cost.** A second small allocation for each open timeline.
+
+**Tests.** `cancelled_request_moves_no_later_one` and `mismatch_between_matching_repetitions_leaves_their_order`.

@@ -193,14 +193,15 @@ impl<W> Sequencer<W> {
         }
     }
 
-    /// Handles the result of [`Driver::start_read`] for a range that starts at `lsn`.
+    /// Handles the result of [`Driver::start_read`] for a range that starts at `lsn`. If that has
+    /// expired, `result` is [`Rejection::BeforeStart`].
     pub fn handle_read<D: Driver<Waiter = W>>(
         &mut self,
         now: Instant,
         driver: &mut D,
         timeline: TimelineId,
         lsn: Lsn,
-        result: Result<Bytes, D::Error>,
+        result: Result<Bytes, Rejection<D::Error>>,
     ) {
         if let Some(queue) = self.timelines.get_mut(&timeline) {
             queue.handle_read(now, driver, lsn, result);

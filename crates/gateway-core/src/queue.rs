@@ -54,13 +54,15 @@ enum Step<E> {
 pub(crate) struct TimelineQueue<W> {
     id: TimelineId,
     pub(crate) tenant: TenantId,
+    /// Rises when a comparison finds expired bytes.
     start_lsn: Lsn,
     opening: Opening,
     /// The highest term that the replicas have reported.
     known_term: Term,
-    entries: VecDeque<Entry<W>>,
-    /// The first entries are in the writer, and end at the opening's `end_lsn`. The others wait.
-    submitted_count: usize,
+    /// The appends that are in the writer, and end at the opening's `end_lsn`.
+    submitted: VecDeque<Entry<W>>,
+    /// The later requests. They leave only at the front, so that no removal moves the others.
+    waiting: VecDeque<Entry<W>>,
     is_reading: bool,
     /// Whether no request has succeeded since the last interruption. A second one fails the requests,
     /// so that two gateways with requests of one client cannot preempt each other indefinitely.
@@ -77,8 +79,8 @@ impl<W> TimelineQueue<W> {
             start_lsn: spec.start_lsn,
             opening: Opening::Closed,
             known_term: Term(0),
-            entries: VecDeque::new(),
-            submitted_count: 0,
+            submitted: VecDeque::new(),
+            waiting: VecDeque::new(),
             is_reading: false,
             is_interrupted: false,
             progress_time: Instant::ZERO,
@@ -86,36 +88,36 @@ impl<W> TimelineQueue<W> {
     }
 
     pub(crate) fn has_requests(&self) -> bool {
-        !self.entries.is_empty()
+        !self.submitted.is_empty() || !self.waiting.is_empty()
     }
 
     pub(crate) fn is_unused(&self) -> bool {
-        self.entries.is_empty() && matches!(self.opening, Opening::Closed)
+        !self.has_requests() && matches!(self.opening, Opening::Closed)
     }
 
     pub(crate) fn needs_advance(&self) -> bool {
-        self.entries.len() > self.submitted_count || self.is_unused()
+        !self.waiting.is_empty() || self.is_unused()
     }
 
     /// Returns whether it is the first waiting request.
     pub(crate) fn push_request(&mut self, now: Instant, request: Request, waiter: W) -> bool {
-        if self.entries.is_empty() {
+        if !self.has_requests() {
             self.progress_time = now;
         }
-        self.entries.push_back(Entry {
+        self.waiting.push_back(Entry {
             request,
             waiter,
             precedes_election: false,
         });
-        self.entries.len() == self.submitted_count + 1
+        self.waiting.len() == 1
     }
 
     /// Returns false if the next append waits for the writer's capacity.
     pub(crate) fn start_requests<D: Driver<Waiter = W>>(&mut self, driver: &mut D) -> bool {
-        while let Some(entry) = self.entries.get(self.submitted_count) {
+        while let Some(entry) = self.waiting.front() {
             // A request that was delayed in this gateway must not interrupt its client elsewhere.
             if driver.is_cancelled(&entry.waiter) {
-                self.entries.remove(self.submitted_count);
+                self.waiting.pop_front();
                 if matches!(self.opening, Opening::Electing(_)) {
                     self.close_opening(driver);
                 }
@@ -129,7 +131,7 @@ impl<W> TimelineQueue<W> {
                 },
                 Step::Compare(commit_lsn) => self.start_comparison(driver, commit_lsn),
                 Step::Elect(delegation) => self.start_election(driver, delegation),
-                Step::Finish(result) => self.finish_request(driver, self.submitted_count, result),
+                Step::Finish(result) => self.finish_request(driver, result),
                 Step::Wait => break,
             }
         }
@@ -167,7 +169,7 @@ impl<W> TimelineQueue<W> {
                     return Step::Finish(Ok(Reply::Committed));
                 } else if lsn < commit_lsn && !self.is_reading {
                     return Step::Compare(commit_lsn);
-                } else if lsn <= end_lsn || self.submitted_count > 0 {
+                } else if lsn <= end_lsn || !self.submitted.is_empty() {
                     return Step::Wait;
                 } else if entry.precedes_election {
                     return reject(Rejection::AfterEnd { end_lsn });
@@ -176,14 +178,14 @@ impl<W> TimelineQueue<W> {
             }
             (&Request::Append { term, .. }, _) => Delegation::Resume(term),
         };
-        if self.submitted_count > 0 {
+        if !self.submitted.is_empty() {
             return Step::Wait;
         }
         Step::Elect(delegation)
     }
 
     fn record_submission(&mut self, byte_count: usize) {
-        self.submitted_count += 1;
+        self.submitted.extend(self.waiting.pop_front());
         if let Opening::Open { end_lsn, .. } = &mut self.opening {
             *end_lsn = *end_lsn + byte_count as u64;
         }
@@ -191,7 +193,7 @@ impl<W> TimelineQueue<W> {
 
     fn start_election(&mut self, driver: &mut impl Driver<Waiter = W>, delegation: Delegation) {
         self.close_opening(driver);
-        for entry in &mut self.entries {
+        for entry in &mut self.waiting {
             entry.precedes_election = true;
         }
         match driver.open_timeline(self.id, delegation, self.known_term) {
@@ -203,7 +205,7 @@ impl<W> TimelineQueue<W> {
     /// Reads the committed part of the first waiting append, and of those that continue it.
     fn start_comparison(&mut self, driver: &mut impl Driver<Waiter = W>, commit_lsn: Lsn) {
         let mut range = None;
-        for entry in self.entries.range(self.submitted_count..) {
+        for entry in &self.waiting {
             let Request::Append { lsn, ref data, .. } = entry.request else {
                 break;
             };
@@ -224,22 +226,27 @@ impl<W> TimelineQueue<W> {
         now: Instant,
         driver: &mut D,
         mut log_lsn: Lsn,
-        result: Result<Bytes, D::Error>,
+        result: Result<Bytes, Rejection<D::Error>>,
     ) {
         self.is_reading = false;
         let mut log = match result {
             Ok(log) => log,
-            Err(error) => return self.fail_requests(driver, &Rejection::Driver(error)),
+            // `select_step` then rejects only the appends that start below it.
+            Err(Rejection::BeforeStart { start_lsn }) if start_lsn > log_lsn => {
+                self.start_lsn = self.start_lsn.max(start_lsn);
+                return;
+            }
+            Err(rejection) => return self.fail_requests(driver, &rejection),
         };
         // A deposed writer must get `Fenced`, and no mismatch with its successor's bytes.
         let Opening::Open { writer_term, .. } = self.opening else {
             return;
         };
-        let mut index = self.submitted_count;
+        let mut matched_entries = Vec::new();
         while let Some(Entry {
             request: Request::Append { term, lsn, data },
             ..
-        }) = self.entries.get_mut(index)
+        }) = self.waiting.front_mut()
             && *term == writer_term
             && *lsn == log_lsn
             && !log.is_empty()
@@ -252,11 +259,15 @@ impl<W> TimelineQueue<W> {
             (log_lsn, self.progress_time) = (log_lsn + expected.len() as u64, now);
             if let Some(offset) = mismatch {
                 let lsn = *lsn + offset as u64;
-                self.finish_request(driver, index, Err(Rejection::ContentMismatch { lsn }));
+                self.finish_request(driver, Err(Rejection::ContentMismatch { lsn }));
             } else {
                 data.advance(expected.len());
-                (*lsn, index) = (log_lsn, index + 1);
+                *lsn = log_lsn;
+                matched_entries.extend(self.waiting.pop_front());
             }
+        }
+        for entry in matched_entries.into_iter().rev() {
+            self.waiting.push_front(entry);
         }
     }
 
@@ -271,7 +282,7 @@ impl<W> TimelineQueue<W> {
                 let writer_term = if let Delegation::Resume(writer_term) = delegation {
                     writer_term
                 } else {
-                    self.finish_request(driver, 0, Ok(Reply::Opened { term, end_lsn }));
+                    self.finish_request(driver, Ok(Reply::Opened { term, end_lsn }));
                     term
                 };
                 (self.known_term, self.progress_time) = (term, now);
@@ -314,26 +325,42 @@ impl<W> TimelineQueue<W> {
     }
 
     fn acknowledge_appends(&mut self, driver: &mut impl Driver<Waiter = W>, commit_lsn: Lsn) {
-        while self.submitted_count > 0
-            && matches!(&self.entries[0].request, Request::Append { lsn, data, .. } if *lsn + data.len() as u64 <= commit_lsn)
-        {
-            self.submitted_count -= 1;
-            self.finish_request(driver, 0, Ok(Reply::Committed));
+        let is_committed = |entry: &mut Entry<W>| matches!(&entry.request, Request::Append { lsn, data, .. } if *lsn + data.len() as u64 <= commit_lsn);
+        while let Some(entry) = self.submitted.pop_front_if(is_committed) {
+            self.answer_entry(driver, entry, Ok(Reply::Committed));
         }
     }
 
+    /// Answers the first waiting request.
     fn finish_request<D: Driver<Waiter = W>>(
         &mut self,
         driver: &mut D,
-        index: usize,
         result: Result<Reply, Rejection<D::Error>>,
     ) {
-        let entry = self.entries.remove(index).expect("the request is queued");
+        let entry = self.waiting.pop_front().expect("the request is queued");
+        self.answer_entry(driver, entry, result);
+    }
+
+    fn answer_entry<D: Driver<Waiter = W>>(
+        &mut self,
+        driver: &mut D,
+        entry: Entry<W>,
+        result: Result<Reply, Rejection<D::Error>>,
+    ) {
         self.is_interrupted &= result.is_err();
         driver.send_result(self.id, entry.waiter, result);
-        if self.entries.is_empty() {
-            self.entries.shrink_to(IDLE_CAPACITY);
+        if !self.has_requests() {
+            self.submitted.shrink_to(IDLE_CAPACITY);
+            self.waiting.shrink_to(IDLE_CAPACITY);
         }
+    }
+
+    /// Removes all requests, in order of arrival.
+    fn take_entries(&mut self) -> impl Iterator<Item = Entry<W>> + use<W> {
+        let submitted = std::mem::take(&mut self.submitted);
+        submitted
+            .into_iter()
+            .chain(std::mem::take(&mut self.waiting))
     }
 
     /// Fails the requests on whose behalf the opening was made. Those of other writers continue.
@@ -345,15 +372,15 @@ impl<W> TimelineQueue<W> {
         match self.opening {
             Opening::Closed => {}
             Opening::Electing(Delegation::Open | Delegation::OpenAfter(_)) => {
-                self.finish_request(driver, 0, Err(rejection.clone()));
+                self.finish_request(driver, Err(rejection.clone()));
             }
             Opening::Electing(Delegation::Resume(writer_term))
             | Opening::Open { writer_term, .. } => {
-                for entry in std::mem::take(&mut self.entries) {
+                for entry in self.take_entries() {
                     if entry.is_append_of(writer_term) {
                         driver.send_result(self.id, entry.waiter, Err(rejection.clone()));
                     } else {
-                        self.entries.push_back(entry);
+                        self.waiting.push_back(entry);
                     }
                 }
             }
@@ -366,7 +393,7 @@ impl<W> TimelineQueue<W> {
         driver: &mut D,
         rejection: &Rejection<D::Error>,
     ) {
-        for entry in std::mem::take(&mut self.entries) {
+        for entry in self.take_entries() {
             driver.send_result(self.id, entry.waiter, Err(rejection.clone()));
         }
         self.close_opening(driver);
@@ -377,6 +404,9 @@ impl<W> TimelineQueue<W> {
         if !matches!(self.opening, Opening::Closed) {
             driver.close_timeline(self.id);
         }
-        (self.opening, self.submitted_count) = (Opening::Closed, 0);
+        self.opening = Opening::Closed;
+        while let Some(entry) = self.submitted.pop_back() {
+            self.waiting.push_front(entry);
+        }
     }
 }

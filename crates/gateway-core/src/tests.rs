@@ -14,6 +14,8 @@ const SETTINGS: SequencerSettings = SequencerSettings {
     idle_timeout: Duration::from_secs(60),
     max_timeline_count: 1,
 };
+const FIXED_MESSAGE: &str =
+    "known issue no longer shows; remove it from docs/known-issues.md and invert this test";
 const RESUME: Action = Action::Open(Delegation::Resume(TERM));
 
 #[derive(Debug, PartialEq)]
@@ -158,7 +160,10 @@ impl Fixture {
     }
 
     fn finish_read(&mut self, lsn: u64, data: &'static str) -> Vec<Action> {
-        let result = Ok(data.into());
+        self.handle_read(lsn, Ok(data.into()))
+    }
+
+    fn handle_read(&mut self, lsn: u64, result: Result<Bytes, Rejection<()>>) -> Vec<Action> {
         self.sequencer
             .handle_read(self.now, &mut self.driver, TIMELINE, Lsn(lsn), result);
         self.take_actions()
@@ -352,9 +357,9 @@ fn read_for_the_successor_does_not_answer_a_deposed_writer() {
     assert_eq!(fixture.finish_read(3, "def"), []);
 }
 
-/// A removal from the middle shifts all later requests, so each is examined at the same address.
+/// A removal from the middle would shift all later requests, so that each is examined at the same address.
 #[test]
-fn known_issue_each_cancelled_request_moves_all_later_ones() {
+fn cancelled_request_moves_no_later_one() {
     const WAITING_COUNT: u32 = 100;
     let mut fixture = Fixture::open();
     let submitted_count = 2 * WAITING_COUNT;
@@ -366,7 +371,7 @@ fn known_issue_each_cancelled_request_moves_all_later_ones() {
     fixture.driver.waiter_addresses.take();
     assert_eq!(fixture.advance_time(Duration::ZERO), []);
     let address_count = fixture.driver.waiter_addresses.take().len();
-    assert_eq!(address_count, 1, "{FIXED_MESSAGE}");
+    assert_eq!(address_count, WAITING_COUNT as usize);
 }
 
 #[test]
@@ -387,19 +392,45 @@ fn known_issue_opening_waits_while_the_old_writer_commits_its_backlog() {
     assert!(fixture.commit_log(10).contains(&election));
 }
 
-#[test]
-fn known_issue_failed_comparison_fails_the_other_appends_of_its_timeline() {
+/// Returns the actions once the comparison of request 2 has failed, while the new append 3 waits.
+fn fail_comparison(rejection: Rejection<()>) -> Vec<Action> {
     let mut fixture = Fixture::open();
     fixture.append_data(1, 0, "abc");
     fixture.commit_log(3);
     assert_eq!(fixture.append_data(2, 0, "abc"), [Action::Read(0..3)]);
-    fixture.append_data(3, 3, "d");
-    let (now, driver) = (fixture.now, &mut fixture.driver);
-    (fixture.sequencer).handle_read(now, driver, TIMELINE, Lsn(0), Err(()));
-    let actions = fixture.take_actions();
+    assert_eq!(fixture.append_data(3, 3, "d"), []);
+    fixture.handle_read(0, Err(rejection))
+}
+
+#[test]
+fn repetition_of_expired_bytes_fails_alone() {
+    let rejection = Rejection::BeforeStart { start_lsn: Lsn(2) };
+    let expected = [
+        Action::Result(2, Err(rejection.clone())),
+        Action::Append("d".into()),
+    ];
+    assert_eq!(fail_comparison(rejection), expected);
+}
+
+#[test]
+fn known_issue_failed_comparison_fails_the_other_appends_of_its_timeline() {
+    let actions = fail_comparison(Rejection::Driver(()));
     let failure = Action::Result(3, Err(Rejection::Driver(())));
     assert!(actions.contains(&failure), "{FIXED_MESSAGE}: {actions:?}");
 }
 
-const FIXED_MESSAGE: &str =
-    "known issue no longer shows; remove it from docs/known-issues.md and invert this test";
+#[test]
+fn mismatch_between_matching_repetitions_leaves_their_order() {
+    let mut fixture = Fixture::new();
+    for (id, data) in [(0, "a"), (1, "b"), (2, "X"), (3, "de")] {
+        fixture.append_data(id, id.into(), data);
+    }
+    assert_eq!(fixture.finish_election(Term(6), 4), [Action::Read(0..4)]);
+    let expected = [
+        Action::Result(2, Err(Rejection::ContentMismatch { lsn: Lsn(2) })),
+        build_commit(0),
+        build_commit(1),
+        Action::Append("e".into()),
+    ];
+    assert_eq!(fixture.finish_read(0, "abcd"), expected);
+}

@@ -2,7 +2,7 @@
 
 use walbroker_catalog::{CatalogError, Hold, TimelineSpec};
 use walbroker_client::ClientError;
-use walbroker_core::{CatalogVersion, Lsn};
+use walbroker_core::{CatalogVersion, Lsn, TimelineId};
 use walbroker_postgres::BACKUP_HOLD_PREFIX;
 use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::v1::{self, HoldRequest};
@@ -20,21 +20,22 @@ impl Service {
     ) -> Result<v1::Hold, Failure> {
         let base_version = request.base_version.map(CatalogVersion);
         let (spec, hold) = self.admit_hold_change(caller, request).await?;
-        let check_unexpired = || {
+        let check_unexpired = async || {
             let first_lsn = self.get_archive_start_lsn(&spec);
+            // For a deleted branch, `first_lsn` is its fork.
+            self.require_timeline(spec.id).await?;
             check_lsn("hold.lsn", hold.lsn, first_lsn, Lsn(u64::MAX))
         };
-        check_unexpired()?;
+        check_unexpired().await?;
         let result = self
             .client
             .create_hold_from_version(spec.id, &hold.name, hold.lsn, base_version)
             .await;
-        // The committer's refusal is only text.
+        let result = self.convert_hold_result(spec.id, result).await;
         if result.is_err() {
-            _ = self.client.get_catalog_client().refresh_catalog().await;
-            check_unexpired()?;
+            check_unexpired().await?;
         }
-        Ok(result.map_err(convert_hold_error)?.into())
+        Ok(result?.into())
     }
 
     pub(crate) async fn advance_named_hold(
@@ -44,7 +45,7 @@ impl Service {
     ) -> Result<v1::Hold, Failure> {
         let (spec, hold) = self.admit_hold_change(caller, request).await?;
         let result = self.client.advance_hold(spec.id, &hold, hold.lsn).await;
-        Ok(result.map_err(convert_hold_error)?.into())
+        Ok(self.convert_hold_result(spec.id, result).await?.into())
     }
 
     pub(crate) async fn release_named_hold(
@@ -58,7 +59,25 @@ impl Service {
             return Err(Failure::new(Reason::InvalidArgument, message));
         }
         let result = self.client.release_hold(spec.id, &hold).await;
+        self.convert_hold_result(spec.id, result).await
+    }
+
+    /// The committer's refusal is only text, so the current catalog must name its reason.
+    async fn convert_hold_result<T>(
+        &self,
+        timeline: TimelineId,
+        result: Result<T, ClientError>,
+    ) -> Result<T, Failure> {
+        if result.as_ref().is_err_and(|error| !error.is_transient()) {
+            _ = self.client.get_catalog_client().refresh_catalog().await;
+            self.require_timeline(timeline).await?;
+        }
         result.map_err(convert_hold_error)
+    }
+
+    async fn require_timeline(&self, timeline: TimelineId) -> Result<(), Failure> {
+        let lookup = self.client.find_timeline(timeline);
+        lookup.await.map(drop).map_err(convert_error)
     }
 
     async fn admit_hold_change(

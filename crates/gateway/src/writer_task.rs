@@ -14,7 +14,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 use walbroker_catalog::TimelineSpec;
 use walbroker_client::internal::{Clock, TimelinePin};
-use walbroker_client::{BatchWriter, Client, ClientError, WriterError, WriterOptions};
+use walbroker_client::{BatchWriter, Client, ClientError, Refusal, WriterError, WriterOptions};
 use walbroker_core::flow::MemoryOwner;
 use walbroker_core::{Instant, Lsn, Term, TimelineId};
 use walbroker_gateway_core::{
@@ -203,6 +203,13 @@ impl WriterTask {
                 ((timeline, owner), request_count, result)
             }
             Completion::Read(lsn, result) => {
+                let result = result.map_err(|error| match error {
+                    ClientError::Refused {
+                        refusal: Refusal::BeforeStart { start_lsn },
+                        ..
+                    } => Rejection::BeforeStart { start_lsn },
+                    error => Rejection::Driver(error),
+                });
                 return self
                     .sequencer
                     .handle_read(now, &mut self.driver, timeline, lsn, result);

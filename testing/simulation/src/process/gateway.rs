@@ -155,8 +155,13 @@ impl Process for GatewayProcess {
                 }
                 _ => Err(()),
             };
-            self.sequencer
-                .handle_read(now, driver, timeline, lsn, result);
+            self.sequencer.handle_read(
+                now,
+                driver,
+                timeline,
+                lsn,
+                result.map_err(Rejection::Driver),
+            );
         }
         if is_tick {
             self.sequencer.handle_tick(now, driver);

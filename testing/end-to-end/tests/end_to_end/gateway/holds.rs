@@ -234,3 +234,45 @@ async fn flood_of_changes_is_refused_for_its_tenant_only() {
     let calls = (0..100).map(async |_| stub.clone().create_hold(request.clone()).await);
     assert!(join_all(calls).await.iter().all(Result::is_ok));
 }
+
+#[tokio::test]
+async fn hold_change_beside_a_deletion_succeeds_or_names_the_unknown_timeline() {
+    let cluster = start_cluster().await;
+    let client = cluster.connect_client().await;
+    let mut stub = connect_stub(&cluster, 1, Identity::Admin);
+    for _ in 0..10 {
+        let timeline = create_timeline(&cluster).await;
+        let request = build_request(&timeline, "backup", 0, 0);
+        let hold = stub.create_hold(request).await.unwrap().into_inner();
+        let advance = build_request(&timeline, "backup", hold.id, 0);
+        let [mut creating_stub, mut advancing_stub] = [stub.clone(), stub.clone()];
+        let ids = [timeline.parse().unwrap()];
+        let (deletion, creation_failure, advance_failure) = tokio::join!(
+            client.get_catalog_client().delete_timelines(&ids),
+            repeat_until_failure(async || creating_stub
+                .create_hold(build_request(&timeline, "audit", 0, 0))
+                .await),
+            repeat_until_failure(async || advancing_stub.advance_hold(advance.clone()).await),
+        );
+        deletion.unwrap();
+        expect_reason(creation_failure, Reason::UnknownTimeline);
+        expect_reason(advance_failure, Reason::UnknownTimeline);
+    }
+}
+
+/// Returns the first failure of `call` that is not transient.
+async fn repeat_until_failure<T>(
+    mut call: impl AsyncFnMut() -> tonic::Result<T>,
+) -> tonic::Result<()> {
+    let repetition = async {
+        loop {
+            match call().await {
+                Err(status) if status.code() != tonic::Code::Unavailable => return Err(status),
+                _ => {}
+            }
+        }
+    };
+    tokio::time::timeout(crate::support::TIMEOUT, repetition)
+        .await
+        .unwrap()
+}
