@@ -61,13 +61,33 @@ def test_subscription_starts_at_its_lsn(client, timeline):
     assert (chunk, chunk.end_lsn) == ((2, b"cord"), 6)
 
 
+def wait_for_exact_time(client, timeline, lsn):
+    for _ in range(60):
+        moment = datetime.now(UTC)
+        time.sleep(1)
+        answer = client.find_lsn(timeline, moment)
+        if (answer.lsn, answer.is_exact) == (lsn, True):
+            return moment
+    pytest.fail(f"no time has the exact LSN {lsn}: {answer}")
+
+
+def test_branch_at_an_inexact_time_is_refused_with_its_lsn(client, timeline):
+    client.open_writer(timeline).append(b"record")
+    with pytest.raises(GatewayError, match="no exact LSN") as error:
+        client.create_branch(timeline, time=datetime(2000, 1, 1, tzinfo=UTC))
+    assert error.value.lsn == 0
+
+
 def test_branch_inherits_the_log_below_its_fork(client, timeline):
-    client.open_writer(timeline).append(b"shared, parent")
+    writer = client.open_writer(timeline)
+    writer.append(b"shared, ")
+    moment = wait_for_exact_time(client, timeline, 8)
+    writer.append(b"parent")
     for fork, expected in [
         ({"lsn": 0}, b""),
         ({"lsn": 8}, b"shared, "),
         ({}, b"shared, parent"),
-        ({"time": datetime(2000, 1, 1, tzinfo=UTC)}, b""),
+        ({"time": moment}, b"shared, "),
     ]:
         branch = client.create_branch(timeline, **fork)
         assert branch.fork_lsn == len(expected)

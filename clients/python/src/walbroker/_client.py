@@ -143,6 +143,7 @@ class Client:
         """Creates a timeline that begins with the log of `parent`, by default with a random id.
 
         The fork is at `lsn`, at the LSN of `time`, or else at the end of the committed log.
+        A time without an exact LSN is refused, and the error's `lsn` is a lower bound.
         With `has_page_server`, the branch inherits the pages of `parent`.
         """
         if lsn is not None and time is not None:
