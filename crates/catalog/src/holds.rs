@@ -1,15 +1,16 @@
 //! Named holds: each keeps a timeline's log from its LSN on, until its owner advances or releases it.
 //!
 //! An advance or a release names the hold's id, so it cannot affect a later hold with the same name,
-//! and needs no conflict. A creation conflicts with any change of the timeline's holds, so a late
-//! one revives no released hold. None conflicts with a change of the fleet, so holds delay no move.
+//! and needs no conflict. A creation conflicts if a hold with its name may have been released since its
+//! base version, so a late one revives none. No other change conflicts with an advance, which may never pause.
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use walbroker_core::{Lsn, TimelineId, define_message};
+use walbroker_core::{CatalogVersion, Lsn, TimelineId, define_message};
 
-use super::{Catalog, CatalogError};
+use super::{Batch, Catalog, CatalogError};
 
 /// The limit on the holds of one timeline.
 pub const MAX_HOLD_COUNT: usize = 16;
@@ -79,6 +80,44 @@ define_message!(HoldSet { holds = 1 });
 impl HoldSet {
     fn get_min_lsn(&self) -> Option<Lsn> {
         self.holds.values().map(|hold| hold.lsn).min()
+    }
+}
+
+/// The holds of each timeline after each of some consecutive batches that lists them, in version order.
+#[derive(Default)]
+pub(super) struct HoldHistory(FxHashMap<TimelineId, Vec<(CatalogVersion, HoldSet)>>);
+
+impl HoldHistory {
+    pub(super) fn add_batch(&mut self, batch: &Batch) {
+        for (timeline, set) in &batch.tables.holds {
+            let sets = self.0.entry(*timeline).or_default();
+            sets.push((batch.version, set.clone().unwrap_or_default()));
+        }
+    }
+
+    /// Returns whether a batch after `base_version` may have released the hold `name`, which is now
+    /// absent. A batch lists only what remains, so without an earlier set it may have released any hold.
+    pub(super) fn may_have_released(
+        &self,
+        timeline: TimelineId,
+        name: &str,
+        base_version: CatalogVersion,
+    ) -> bool {
+        let Some(sets) = self.0.get(&timeline) else {
+            return false;
+        };
+        let base_index = sets
+            .iter()
+            .rposition(|&(version, _)| version <= base_version);
+        let has_name = |(_, set): &(_, HoldSet)| set.holds.contains_key(name);
+        base_index.is_none_or(|index| sets[index..].iter().any(has_name))
+    }
+}
+
+impl Batch {
+    /// Returns whether it changes the holds of `timeline`.
+    pub(crate) fn has_holds(&self, timeline: TimelineId) -> bool {
+        self.tables.holds.iter().any(|&(id, _)| id == timeline)
     }
 }
 

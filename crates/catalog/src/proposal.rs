@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use walbroker_core::{CatalogVersion, NodeId, TimelineId};
 
 use super::creations::CreationPlanner;
+use super::holds::HoldHistory;
 use super::tables::EntryVersions;
 use super::{
     Batch, Catalog, CatalogError, Change, HoldChange, LimitScope, RetentionScope, TimelineRequest,
@@ -46,11 +47,14 @@ impl Proposal {
         self.creations.len() + self.changes.len()
     }
 
-    /// Returns whether it only advances and releases holds. Those changes name the hold's id, so
-    /// a late one is harmless, and the owners of one timeline's holds can share a commit.
-    fn is_commutative(&self) -> bool {
-        self.creations.is_empty() && self.changes.iter().all(|change| {
-            matches!(change, Change::ChangeHold { change, .. } if !matches!(change, HoldChange::Create { .. }))
+    /// Iterates over the timeline and the name of each hold that it creates.
+    pub(crate) fn iter_hold_creations(&self) -> impl Iterator<Item = (TimelineId, &str)> {
+        self.changes.iter().filter_map(|change| match change {
+            Change::ChangeHold {
+                timeline,
+                change: HoldChange::Create { name, .. },
+            } => Some((*timeline, name.as_str())),
+            _ => None,
         })
     }
 
@@ -103,6 +107,7 @@ struct Footprint {
     nodes: FxHashMap<NodeId, CatalogVersion>,
     timelines: FxHashMap<TimelineId, CatalogVersion>,
     entries: EntryVersions,
+    holds: HoldHistory,
     fleet_version: CatalogVersion,
     applied_ids: FxHashMap<u128, CatalogVersion>,
     rejected_ids: FxHashMap<u128, CatalogVersion>,
@@ -117,6 +122,7 @@ impl Footprint {
         let ids = iter_ids(batch).filter(|id| needs_timelines || id.has_postgres_format());
         (self.timelines).extend(ids.map(|id| (to_conflict_key(id), version)));
         self.entries.add_changes(&batch.tables, version);
+        self.holds.add_batch(batch);
         self.applied_ids
             .extend(batch.request_ids.iter().map(|&id| (id, version)));
         self.rejected_ids
@@ -376,7 +382,8 @@ impl Group {
                     self.footprint.add_assignments(proposal, next.version);
                     Decision::Unchanged
                 } else if self.is_rejected(proposal)
-                    || !proposal.is_commutative() && self.has_conflict(&effect, base_version)
+                    || self.has_conflict(&effect, base_version)
+                    || self.has_hold_conflict(proposal, &effect)
                 {
                     Decision::Conflict
                 } else {
@@ -398,6 +405,16 @@ impl Group {
             |id: TimelineId| id.has_postgres_format() || self.catalog.get_timeline(id).is_some();
         self.footprint.overlaps_batch(effect, base_version)
             || base_version < self.incomplete_version && iter_ids(effect).any(may_have_changed)
+    }
+
+    /// Returns whether `proposal` could revive a released hold, or deletes one that its author has not seen.
+    fn has_hold_conflict(&self, proposal: &Proposal, effect: &Batch) -> bool {
+        let (history, base_version) = (&self.footprint.holds, proposal.base_version);
+        let mut deleted_holds =
+            (effect.removed_timelines.iter()).flat_map(|&id| self.catalog.list_holds(id));
+        deleted_holds.any(|hold| hold.id > base_version.0)
+            || (proposal.iter_hold_creations())
+                .any(|(timeline, name)| history.may_have_released(timeline, name, base_version))
     }
 
     fn apply_proposal(

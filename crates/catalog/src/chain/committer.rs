@@ -210,7 +210,7 @@ impl Committer {
         let proposals = waiters.iter().map(|waiter| &*waiter.proposal);
         let Some(first) = proposals
             .clone()
-            .map(|proposal| proposal.base_version.0 + 1)
+            .map(|proposal| find_history_start(log, proposal))
             .min()
         else {
             return;
@@ -394,6 +394,19 @@ impl Committer {
         self.answers
             .retain(|(answers, _)| !answers.results.is_empty());
     }
+}
+
+/// Returns the first version whose batch decides on `proposal`. The creation of a hold also needs the
+/// holds at its base version. If the log lacks them, it conflicts once, and that batch then has them.
+fn find_history_start(log: &ChainLog, proposal: &Proposal) -> u64 {
+    let next_version = proposal.base_version.0 + 1;
+    let find_holds = |(timeline, _)| {
+        (log.get_recent_versions().start..next_version).rfind(|&version| {
+            log.find_batch(version)
+                .is_some_and(|stored| stored.batch.has_holds(timeline))
+        })
+    };
+    (proposal.iter_hold_creations().filter_map(find_holds)).fold(next_version, u64::min)
 }
 
 fn answer_waiters(

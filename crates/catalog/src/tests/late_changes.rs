@@ -203,3 +203,48 @@ fn late_creation_revives_no_hold_and_advances_share_a_commit() {
     }
     assert_eq!(chain.catalog.get_held_lsn(timeline), Some(Lsn(32 << 20)));
 }
+
+#[test]
+fn only_a_hold_with_the_same_name_stops_a_creation_and_only_a_new_one_a_deletion() {
+    let (mut chain, timeline, lsn) = (Chain::new(), get_timeline(), Lsn(16 << 20));
+    let build_change = |change| Change::ChangeHold { timeline, change };
+    let build_creation = |name: &str| {
+        build_change(HoldChange::Create {
+            name: name.to_owned(),
+            lsn,
+        })
+    };
+    let advance_consumer = |chain: &mut Chain| {
+        let hold = chain.catalog.require_hold(timeline, "consumer").unwrap();
+        let (name, id, lsn) = (hold.name, hold.id, hold.lsn + 1);
+        chain.commit_current(&build_change(HoldChange::Advance { name, id, lsn }))
+    };
+    let base_version = chain.commit_current(&build_creation("consumer"));
+    advance_consumer(&mut chain);
+    let decisions = chain.commit_group(base_version, &["audit", "backup"].map(build_creation));
+    let creation_version = chain.catalog.get_version();
+    assert_eq!(decisions, vec![Decision::Applied(creation_version); 2]);
+
+    let (name, id) = ("backup".to_owned(), creation_version.0);
+    chain.commit_current(&build_change(HoldChange::Release { name, id }));
+    advance_consumer(&mut chain);
+    // A committer may have only the batches after the base version, none of which names the hold.
+    for first_version in [base_version, creation_version.next()] {
+        chain.history.retain(|batch| batch.version >= first_version);
+        let decision = chain.commit_change(creation_version, &build_creation("backup"));
+        assert_eq!(decision, Decision::Conflict);
+    }
+
+    let deletion = Change::DeleteTimeline(timeline);
+    let unaware_version = chain.catalog.get_version();
+    let aware_version = chain.commit_current(&build_creation("replica"));
+    advance_consumer(&mut chain);
+    assert_eq!(
+        chain.commit_change(unaware_version, &deletion),
+        Decision::Conflict
+    );
+    assert!(matches!(
+        chain.commit_change(aware_version, &deletion),
+        Decision::Applied(_)
+    ));
+}

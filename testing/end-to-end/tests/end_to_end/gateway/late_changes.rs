@@ -76,3 +76,29 @@ async fn delayed_creation_revives_no_released_hold() {
     let catalog = catalog.look_up_all_timelines().await.unwrap();
     assert_eq!(catalog.list_holds(timeline), []);
 }
+
+#[tokio::test]
+async fn advance_of_another_hold_stops_no_creation() {
+    let cluster = start_cluster().await;
+    let id = create_timeline(&cluster).await;
+    let (client, timeline) = (create_client(&cluster, WRITER), id.parse().unwrap());
+    let writer = client.open_writer(timeline).await.unwrap();
+    writer.append("record").await.unwrap();
+    let hold = client
+        .create_hold(timeline, "consumer", Lsn(0))
+        .await
+        .unwrap();
+    let mut stub = connect_stub(&cluster, 2, WRITER);
+    let mut request = HoldRequest {
+        timeline: id,
+        hold: Some(Hold {
+            name: "backup".to_owned(),
+            ..Hold::default()
+        }),
+        base_version: Some(0),
+    };
+    let failure = expect_reason(stub.create_hold(request.clone()).await, Reason::Conflict);
+    request.base_version = Some(failure.version.unwrap().0);
+    client.advance_hold(timeline, &hold, Lsn(1)).await.unwrap();
+    stub.create_hold(request).await.unwrap();
+}
