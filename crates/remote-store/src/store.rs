@@ -567,7 +567,8 @@ impl RemoteStore {
         TRIAL_INTERVAL * MAX_WAIT_COUNT + timeouts * RETRY_TIMEOUT_FACTOR
     }
 
-    pub(crate) fn get_request_timeout(&self, body_bytes: u64) -> Duration {
+    /// Returns the timeout of one request whose body has `body_bytes`.
+    pub fn get_request_timeout(&self, body_bytes: u64) -> Duration {
         (self.shared.timeout).mul_f64(1.0 + body_bytes as f64 / TIMEOUT_UNIT_BYTES)
     }
 

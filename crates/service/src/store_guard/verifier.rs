@@ -240,12 +240,19 @@ impl ObjectVerifier {
                 sleep(SILENCE_RETRY_DELAY).await;
             }
         };
-        match timeout(VERIFICATION_TIMEOUT, rounds).await {
+        let extension = self.get_segment_round_timeout() - ROUND_TIMEOUT;
+        match timeout(VERIFICATION_TIMEOUT + extension, rounds).await {
             Ok(true) => Ok(()),
             _ => Err(StoreError::Unverified {
                 key: object.key.clone(),
             }),
         }
+    }
+
+    /// Covers a verifier's read also if `store_timeout` is above its default.
+    fn get_segment_round_timeout(&self) -> Duration {
+        let read_timeout = self.catalog.get_store().get_request_timeout(0);
+        ROUND_TIMEOUT.max(read_timeout + Duration::from_secs(1))
     }
 
     /// While no log node answers, admits one round in each [`SILENCE_RETRY_DELAY`].
@@ -264,7 +271,8 @@ impl ObjectVerifier {
         object: &ObjectReference,
         first_block: Option<u32>,
     ) -> Option<bool> {
-        let round = self.ask_verifiers(object, first_block, ROUND_TIMEOUT).await;
+        let round_timeout = self.get_segment_round_timeout();
+        let round = self.ask_verifiers(object, first_block, round_timeout).await;
         // After a move of the store beside a dead node, no process may be trusted.
         let is_unopposed = round.has_match && !round.has_miss;
         let is_found = round.result == VerificationResult::Verified
@@ -569,9 +577,18 @@ mod tests {
         is_trusted: bool,
         mocks: impl IntoIterator<Item = impl ObjectVerification>,
     ) -> (ObjectVerifier, ObjectReference, TempDir) {
+        start_fleet_with_timeout(is_trusted, mocks, None).await
+    }
+
+    async fn start_fleet_with_timeout(
+        is_trusted: bool,
+        mocks: impl IntoIterator<Item = impl ObjectVerification>,
+        store_timeout: Option<Duration>,
+    ) -> (ObjectVerifier, ObjectReference, TempDir) {
         let (directory, transport) = (tempfile::tempdir().unwrap(), Transport::default());
         let settings = StoreSettings {
             store: Some(directory.path().display().to_string()),
+            store_timeout,
             ..StoreSettings::default()
         };
         let store = RemoteStore::open(&settings).unwrap();
@@ -648,6 +665,14 @@ mod tests {
             let (verifier, object, _directory) = start_fleet(true, mocks).await;
             assert_eq!(verifier.require_match(&object).await.is_ok(), expected);
         }
+    }
+
+    #[tokio::test]
+    async fn segment_counts_after_a_read_that_only_a_raised_store_timeout_permits() {
+        let (mocks, store_timeout) = ([build_mock(6100, true, true)], Duration::from_secs(10));
+        let (verifier, object, _directory) =
+            start_fleet_with_timeout(true, mocks, Some(store_timeout)).await;
+        verifier.require_match(&object).await.unwrap();
     }
 
     #[tokio::test]
