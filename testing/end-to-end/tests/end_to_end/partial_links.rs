@@ -1,25 +1,42 @@
 //! Two replicas that reach their clients and the store, but not each other.
 
+use std::time::Duration;
+
 use walbroker_catalog::{ConsumerSpec, TimelineRequest};
 use walbroker_core::{Lsn, NodeId, TimelineId};
-use walbroker_harness::faults::{LinkConditions, Network};
+use walbroker_harness::faults::{EndpointId, LinkConditions, Network};
 use walbroker_local_cluster::NodeName;
 
 use crate::support::{TestCluster, wait_until};
 
 const SEGMENT_BYTES: u64 = 1 << 20;
 
-#[tokio::test]
-async fn unequal_replicas_without_a_link_elect_a_writer_and_trim() {
-    let [first, second, third] = [1, 2, 3].map(NodeId);
-    let mut cluster = TestCluster::create(|settings| settings.use_tls = true).await;
+fn start_network(cluster: &mut TestCluster, nodes: [NodeId; 2]) -> (Network, [EndpointId; 2]) {
     let mut network = Network::start(&cluster.get_directory().join("network")).unwrap();
-    let endpoints = [first, second].map(|node| {
+    let endpoints = nodes.map(|node| {
         let node = cluster.get_node_mut(NodeName::LogNode(node));
         let endpoint = network.add_endpoint(&[node.address]).unwrap();
         node.environment.extend(network.get_environment(endpoint));
         endpoint
     });
+    (network, endpoints)
+}
+
+fn set_link_cut(network: &Network, [first, second]: [EndpointId; 2], is_cut: bool) {
+    for [from, to] in [[first, second], [second, first]] {
+        let conditions = LinkConditions {
+            is_cut,
+            ..LinkConditions::default()
+        };
+        network.set_conditions(&[from], &[to], conditions).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn unequal_replicas_without_a_link_elect_a_writer_and_trim() {
+    let [first, second, third] = [1, 2, 3].map(NodeId);
+    let mut cluster = TestCluster::create(|settings| settings.use_tls = true).await;
+    let (network, endpoints) = start_network(&mut cluster, [first, second]);
     cluster.start_nodes().await.unwrap();
     let (client, timeline) = (cluster.connect_client().await, TimelineId::from(1));
     let request = TimelineRequest {
@@ -42,13 +59,7 @@ async fn unequal_replicas_without_a_link_elect_a_writer_and_trim() {
     stop_node(&mut cluster, third);
     let old_client = cluster.connect_client().await;
     let old_writer = old_client.open_writer(timeline).await.unwrap();
-    for [from, to] in [endpoints, [endpoints[1], endpoints[0]]] {
-        let cut = LinkConditions {
-            is_cut: true,
-            ..LinkConditions::default()
-        };
-        network.set_conditions(&[from], &[to], cut).unwrap();
-    }
+    set_link_cut(&network, endpoints, true);
     stop_node(&mut cluster, second);
     let tail: Vec<u8> = (0..3 * SEGMENT_BYTES).map(|_| rand::random()).collect();
     let tail_end_lsn = old_writer.submit_data(tail.clone()).await.unwrap();
@@ -69,4 +80,43 @@ async fn unequal_replicas_without_a_link_elect_a_writer_and_trim() {
     }
     let reply = reader.read_replica(second, timeline, Lsn(0), 1000).await;
     assert_eq!(reply.unwrap().data, tail[..1000]);
+}
+
+#[tokio::test]
+async fn known_issue_replicas_without_a_link_offload_nothing() {
+    let [first, second, third] = [1, 2, 3].map(NodeId);
+    let mut cluster = TestCluster::create(|settings| settings.use_tls = true).await;
+    let (network, endpoints) = start_network(&mut cluster, [first, second]);
+    for node in [first, second] {
+        let node = cluster.get_node_mut(NodeName::LogNode(node));
+        node.arguments.push("--disk-budget=32MiB".into());
+    }
+    cluster.start_nodes().await.unwrap();
+    let (client, timeline) = (cluster.connect_client().await, TimelineId::from(1));
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::NONE),
+        segment_size: (64 << 20).try_into().unwrap(),
+        ..TimelineRequest::new(timeline)
+    };
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&[request]).await.unwrap();
+    let writer = client.open_writer(timeline).await.unwrap();
+    writer.append("record").await.unwrap();
+    let node = cluster.get_node_mut(NodeName::LogNode(third));
+    node.kill_process().unwrap();
+    set_link_cut(&network, endpoints, true);
+
+    // These exceed the quarter of the budget from which a node offloads.
+    for _ in 0..12 {
+        writer.append(vec![1; 1 << 20]).await.unwrap();
+    }
+    let has_offloaded = async || {
+        let state = client.get_reader().get_replica_state(first, timeline).await;
+        state.unwrap().partial_end_lsn > Lsn(0)
+    };
+    // An upload has its receipts within this time.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    assert!(!has_offloaded().await);
+    set_link_cut(&network, endpoints, false);
+    wait_until("the replica offloads with a link", has_offloaded).await;
 }

@@ -34,6 +34,21 @@ fn replaced_machine_and_excluded_node_form_no_read_quorum() {
     }
 }
 
+/// Returns a fleet that has trimmed two segments, and whose store has given `answer` for a second.
+fn start_denial_scenario(mut settings: SimulationSettings, answer: WrongAnswer) -> Simulation {
+    settings.log_node.cache_bytes = 0;
+    let mut simulation = start_scenario_with(settings);
+    let end_lsn = simulation.commit_bytes(2 * SEGMENT_BYTES);
+    simulation.wait_until(30, |simulation| {
+        MEMBERS
+            .iter()
+            .all(|&node| simulation.get_disk_range(node, TIMELINE).start == end_lsn)
+    });
+    simulation.add_fault(Fault::WrongAnswer(answer));
+    simulation.run_seconds(1);
+    simulation
+}
+
 #[test]
 fn trimmed_log_is_read_whole_or_not_at_all_while_the_store_denies_its_segments() {
     for (answer, is_readable) in [
@@ -41,18 +56,9 @@ fn trimmed_log_is_read_whole_or_not_at_all_while_the_store_denies_its_segments()
         (WrongAnswer::IntermittentNotFound, true),
     ] {
         let mut settings = SimulationSettings::default();
-        settings.log_node.cache_bytes = 0;
         // Beside hibernation, the reader draws whether to read an unchanged timeline at all.
         settings.log_node.hibernation_delay = None;
-        let mut simulation = start_scenario_with(settings);
-        let end_lsn = simulation.commit_bytes(2 * SEGMENT_BYTES);
-        simulation.wait_until(30, |simulation| {
-            MEMBERS
-                .iter()
-                .all(|&node| simulation.get_disk_range(node, TIMELINE).start == end_lsn)
-        });
-        simulation.add_fault(Fault::WrongAnswer(answer));
-        simulation.run_seconds(1);
+        let mut simulation = start_denial_scenario(settings, answer);
         let read_count = simulation.get_count("reader.Data");
         simulation.run_seconds(10);
         assert_eq!(
@@ -60,6 +66,27 @@ fn trimmed_log_is_read_whole_or_not_at_all_while_the_store_denies_its_segments()
             is_readable
         );
         assert_eq!(simulation.get_count("reader.Timeout") == 0, is_readable);
+        simulation.check_recovery();
+    }
+}
+
+/// Beside hibernation, the reader reads an unchanged timeline only now and then, so the test counts results.
+#[test]
+fn trimmed_log_is_read_whole_or_not_at_all_beside_hibernation() {
+    for (answer, [expected_path, unexpected_path]) in [
+        (WrongAnswer::NotFound, ["reader.Timeout", "reader.Data"]),
+        (
+            WrongAnswer::IntermittentNotFound,
+            ["reader.Data", "reader.Timeout"],
+        ),
+    ] {
+        let mut simulation = start_denial_scenario(SimulationSettings::default(), answer);
+        let [expected_count, unexpected_count] =
+            [expected_path, unexpected_path].map(|path| simulation.get_count(path));
+        simulation.wait_until(300, |simulation| {
+            simulation.get_count(expected_path) >= expected_count + 10
+        });
+        assert_eq!(simulation.get_count(unexpected_path), unexpected_count);
         simulation.check_recovery();
     }
 }
