@@ -50,12 +50,9 @@ async fn delayed_call_replaces_no_later_policy() {
     }
 }
 
-#[tokio::test]
-async fn delayed_creation_revives_no_released_hold() {
-    let cluster = start_cluster().await;
-    let id = create_timeline(&cluster).await;
-    let (client, timeline) = (create_client(&cluster, WRITER), id.parse().unwrap());
-    let mut stub = connect_stub(&cluster, 2, WRITER);
+/// Returns a creation of the hold `backup` that names the current version.
+async fn prepare_hold_creation(cluster: &TestCluster, id: String) -> HoldRequest {
+    let mut stub = connect_stub(cluster, 2, WRITER);
     let mut request = HoldRequest {
         timeline: id,
         hold: Some(Hold {
@@ -66,6 +63,16 @@ async fn delayed_creation_revives_no_released_hold() {
     };
     let failure = expect_reason(stub.create_hold(request.clone()).await, Reason::Conflict);
     request.base_version = Some(failure.version.unwrap().0);
+    request
+}
+
+#[tokio::test]
+async fn delayed_creation_revives_no_released_hold() {
+    let cluster = start_cluster().await;
+    let id = create_timeline(&cluster).await;
+    let (client, timeline) = (create_client(&cluster, WRITER), id.parse().unwrap());
+    let mut stub = connect_stub(&cluster, 2, WRITER);
+    let request = prepare_hold_creation(&cluster, id).await;
     let names = ["backup", "audit", "replica"];
     let creations = names.map(|name| client.create_hold(timeline, name, Lsn(0)));
     for hold in futures::future::try_join_all(creations).await.unwrap() {
@@ -89,16 +96,7 @@ async fn advance_of_another_hold_stops_no_creation() {
         .await
         .unwrap();
     let mut stub = connect_stub(&cluster, 2, WRITER);
-    let mut request = HoldRequest {
-        timeline: id,
-        hold: Some(Hold {
-            name: "backup".to_owned(),
-            ..Hold::default()
-        }),
-        base_version: Some(0),
-    };
-    let failure = expect_reason(stub.create_hold(request.clone()).await, Reason::Conflict);
-    request.base_version = Some(failure.version.unwrap().0);
+    let request = prepare_hold_creation(&cluster, id).await;
     client.advance_hold(timeline, &hold, Lsn(1)).await.unwrap();
     stub.create_hold(request).await.unwrap();
 }
