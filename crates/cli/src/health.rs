@@ -91,7 +91,7 @@ pub(crate) async fn query_best_broker(
     (brokers.query_channels(transport, query, count_missing)).await
 }
 
-/// A broker diagnoses only its own certificate, and [`query_fleet_health`] uses one broker's answer.
+/// A broker diagnoses only its own TLS directory, and [`query_fleet_health`] uses one broker's answer.
 pub(crate) async fn diagnose_broker_certificates(
     client: &Client,
     brokers: &BrokerAddresses,
@@ -104,29 +104,29 @@ pub(crate) async fn diagnose_broker_certificates(
         let broker = BrokerAddresses {
             brokers: vec![address.clone()],
         };
-        let finding = match query_with_roster(client, &broker, &roster).await {
-            Ok(health) => health
-                .diagnosis
-                .findings
-                .into_iter()
-                .find(is_broker_certificate)?,
+        let mut findings = match query_with_roster(client, &broker, &roster).await {
+            Ok(health) => health.diagnosis.findings,
             // The handshake's error reaches this process only as text.
             Err(error) if error.to_string().contains("certificate expired") => {
-                Finding::new(Cause::CertificateExpired, "the broker's")
+                vec![Finding::new(Cause::CertificateExpired, "the broker's")]
             }
-            Err(_) => return None,
+            Err(_) => Vec::new(),
         };
-        let detail = format!("{}, at {address}", finding.detail);
-        Some(Finding { detail, ..finding })
+        findings.retain(is_broker_certificate);
+        for finding in &mut findings {
+            finding.detail = format!("{}, at {address}", finding.detail);
+        }
+        findings
     });
     join_all(queries).await.into_iter().flatten().collect()
 }
 
-/// Returns whether a finding of a broker concerns its own certificate.
+/// Returns whether a finding of a broker concerns its own certificate or revoked.txt.
 pub(crate) fn is_broker_certificate(finding: &Finding) -> bool {
     finding.detail.starts_with("the broker's")
         && (finding.has_cause(Cause::CertificateExpiring)
-            || finding.has_cause(Cause::CertificateExpired))
+            || finding.has_cause(Cause::CertificateExpired)
+            || finding.has_cause(Cause::RevocationFileInvalid))
 }
 
 /// An expired client certificate would otherwise look like a fleet that is down.

@@ -101,7 +101,8 @@ pub(crate) async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Tenants connect to gateways, which the catalog does not list. Each gets the keys from a node, and
-/// reports their digest to the brokers. One whose own key `is_revoked` may be unable to report.
+/// reports their digest to the brokers. One whose identity `is_revoked` can report only with a new key,
+/// so its silence is expected.
 async fn wait_for_gateways(
     transport: &Transport,
     brokers: &BrokerAddresses,
@@ -121,17 +122,23 @@ async fn wait_for_gateways(
             );
             return Ok(());
         };
-        let unconfirmed = listing.gateways.iter().filter(|report| {
-            !has_same_keys(transport, report) && !is_revoked(Identity::Gateway(NodeId(report.id)))
-        });
-        let mut unconfirmed =
-            Vec::from_iter(unconfirmed.map(|report| {
-                format!("gateway {} at {}", report.id, report.address.escape_debug())
-            }));
+        let (mut unconfirmed, mut silenced) = (Vec::new(), Vec::new());
+        for report in (listing.gateways.iter()).filter(|it| !has_same_keys(transport, it)) {
+            let name = format!("gateway {} at {}", report.id, report.address.escape_debug());
+            match report.is_silent && is_revoked(Identity::Gateway(NodeId(report.id))) {
+                true => silenced.push(name),
+                false => unconfirmed.push(name),
+            }
+        }
         if listing.is_rebuilding {
             unconfirmed.push("any gateway that has yet to reach the broker".to_owned());
         }
         if unconfirmed.is_empty() {
+            for name in silenced {
+                eprintln!(
+                    "warning: {name} is silent, as expected if its own key is revoked: otherwise it accepts the keys until it reaches a node or a broker"
+                );
+            }
             return Ok(());
         }
         ensure!(

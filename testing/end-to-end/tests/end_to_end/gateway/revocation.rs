@@ -382,3 +382,16 @@ async fn revocation_outlasts_the_loss_of_every_disk() {
         assert!(is_refused(&cluster, &leaked, node).await, "{node}");
     }
 }
+
+#[tokio::test]
+async fn revocation_of_a_gateways_key_waits_for_those_that_still_report() {
+    let cluster = start_cluster().await;
+    let (directory, leaked, _copy) = copy_writer_key(&cluster);
+    replace_key(&cluster, "--gateways=1").await;
+    let mut command = build_revocation(&cluster, directory);
+    command.arg(get_tls_directory(&cluster, "gateway-1/replaced-cert.pem"));
+    command.arg(get_tls_directory(&cluster, "gateway-2"));
+    command.arg("--timeout=60s");
+    crate::support::expect_warning(command, "gateway 2 at").await;
+    assert!(is_refused(&cluster, &leaked, NodeName::Gateway(NodeId(1))).await);
+}

@@ -33,3 +33,23 @@ async fn status_names_the_certificate_of_either_broker() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn status_names_the_invalid_revocation_file_of_each_broker() {
+    let fixture = Fixture::start_with_settings(|settings| {
+        (settings.use_tls, settings.store, settings.broker_count) = (true, None, 2)
+    })
+    .await;
+    let directory = (fixture.cluster.get_settings().directory).join("certs/broker");
+    std::fs::write(directory.join(walbroker_proto::REVOCATION_FILE), "invalid").unwrap();
+    wait_until("status names both brokers", async || {
+        let findings = fixture.run_check(&["status"]).await["findings"].take();
+        let findings: Vec<Finding> = serde_json::from_value(findings).unwrap();
+        (fixture.cluster.get_broker_addresses().iter()).all(|address| {
+            (findings.iter()).any(|it| {
+                it.has_cause(Cause::RevocationFileInvalid) && it.detail.ends_with(address)
+            })
+        })
+    })
+    .await;
+}
