@@ -102,3 +102,15 @@ fn timeline_that_is_awake_on_a_running_member_is_not_counted_as_idle() {
         0
     );
 }
+
+#[test]
+fn known_issue_timeline_awake_on_one_replica_lacks_a_quorum_beside_unrelated_dead_nodes() {
+    // Its members 2 and 3 run too, but hibernate.
+    let board = create_board(&[(2, [1, 2, 3], 1, true), (3, [1, 2, 3], 1, true)]);
+    let mut health = diagnose_board(&board, 0, &[1, 2, 3, 6]);
+    let mut census = health.start_census(&board).unwrap();
+    census.add_timeline(&super::partial_views::create_view(&[(1, false)]));
+    health.finish_census(census);
+    let finding = health.diagnosis.find_cause(Cause::NoQuorum);
+    assert_eq!(finding.unwrap().detail, "1 timeline");
+}

@@ -24,7 +24,7 @@ fn diagnose_reports(
 }
 
 /// `reports` has each node's id and whether it is stale. Ids above 3 are page servers.
-fn create_view(reports: &[(u32, bool)]) -> TimelineView {
+pub(super) fn create_view(reports: &[(u32, bool)]) -> TimelineView {
     let progress = create_observation(0, 0, 0).replicas[&MEMBERS[0]].progress;
     let create_report = |&(id, is_stale)| ReportView {
         report: Report {

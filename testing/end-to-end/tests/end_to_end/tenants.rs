@@ -497,3 +497,47 @@ async fn tenant_is_deleted_only_when_confirmed_and_the_command_can_be_repeated()
     );
     assert_eq!(fixture.fetch_appended_bytes().await, [(7, 100), (8, 5)]);
 }
+
+#[tokio::test]
+async fn known_issue_stored_bytes_omit_partial_segments_and_those_of_a_deleted_parent() {
+    let fixture = Fixture::start(|settings| {
+        settings.store = None;
+        (settings.log_node_arguments).push("--archive-after=1s".into());
+    })
+    .await;
+    let byte_count = 2 * SEGMENT_BYTES + 100;
+    let parent = fixture.create_timeline(7, byte_count as usize).await;
+    let fetch_stored_bytes =
+        async || fixture.run_command(&["usage"]).await["tenants"][0]["stored_bytes"].take();
+    wait_until("only the complete segments count", async || {
+        !list_partials(&fixture.cluster, parent).is_empty()
+            && fetch_stored_bytes().await == 2 * SEGMENT_BYTES
+    })
+    .await;
+    let parent = parent.to_string();
+    let branch = fixture.run_command(&["timeline", "branch", &parent]).await;
+    fixture.run_command(&["timeline", "delete", &parent]).await;
+    assert_eq!(fetch_stored_bytes().await, 0);
+    let arguments = ["timeline", "read", branch["id"].as_str().unwrap()];
+    let log = expect_success(fixture.cluster.build_command(&arguments), b"").await;
+    assert_eq!(log.len() as u64, byte_count);
+}
+
+#[tokio::test]
+async fn known_issue_ranking_counts_the_inherited_bytes_of_a_branch() {
+    let fixture = Fixture::start(|settings| {
+        (settings.log_node_arguments).push("--hibernation-delay=1h".into());
+    })
+    .await;
+    let parent = fixture.create_timeline(7, 1000).await.to_string();
+    let branch = fixture.run_command(&["timeline", "branch", &parent]).await;
+    let timeline = branch["id"].as_str().unwrap();
+    let writer = (fixture.client.open_writer(timeline.parse().unwrap())).await;
+    writer.unwrap().append(vec![2]).await.unwrap();
+    wait_until("one own byte is a lag of 1,001", async || {
+        let ranking = fixture.run_command(&["timeline", "top"]).await;
+        (ranking["timelines"].as_array().unwrap().iter())
+            .any(|row| row["timeline"] == timeline && row["upload_lag_bytes"] == 1001)
+    })
+    .await;
+}

@@ -126,3 +126,23 @@ fn offload_that_lands_after_the_deletion_is_deleted() {
         }
     }
 }
+
+#[test]
+fn known_issue_deletion_counts_an_append_that_reached_one_replica() {
+    let mut simulation = start_scenario(0);
+    simulation.commit_bytes(500);
+    simulation.add_fault(Fault::Pause(MEMBERS[2]));
+    for (from, to) in [(WRITER, MEMBERS[1]), (MEMBERS[0], MEMBERS[1])] {
+        simulation.add_fault(Fault::Cut { from, to });
+    }
+    simulation.append_bytes(WRITER, TIMELINE, 100);
+    simulation.run_for(Duration::from_millis(200));
+    assert_eq!(simulation.get_committed_lsn(TIMELINE).0, 500);
+    simulation.add_fault(Fault::Isolation(WRITER));
+    assert!(simulation.commit_change(Change::DeleteTimeline(TIMELINE)));
+    simulation.wait_until(30, |simulation| {
+        (simulation.get_catalog().get_unsettled_deletion(TIMELINE)).is_none()
+    });
+    let byte_count = simulation.count_appended_bytes(Duration::ZERO);
+    assert_eq!(byte_count, Some(600));
+}

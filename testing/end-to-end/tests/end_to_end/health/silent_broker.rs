@@ -94,21 +94,39 @@ async fn page_of_a_broker_that_no_node_reaches_is_critical_only_once_none_answer
     );
 }
 
-#[tokio::test]
-async fn page_of_an_isolated_broker_is_critical_and_shows_no_node_as_down() {
-    let (fixture, _) = start_with_isolated_standby().await;
-    // It accepts no connection, so the broker's probes time out as in a partition.
+/// The returned listener accepts no connection, so the standby's probes time out as in a partition.
+async fn block_standby_probes(fixture: &Fixture) -> std::net::TcpListener {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    send_last_report(&fixture, |roster| {
+    send_last_report(fixture, |roster| {
         for entry in &mut roster.nodes {
             entry.spec.address = listener.local_addr().unwrap().to_string();
         }
     })
     .await;
+    listener
+}
+
+#[tokio::test]
+async fn page_of_an_isolated_broker_is_critical_and_shows_no_node_as_down() {
+    let (fixture, _) = start_with_isolated_standby().await;
+    let _listener = block_standby_probes(&fixture).await;
     assert_eq!(
         wait_for_unknown_nodes(&fixture, "critical").await,
         ["no_contact"]
     );
+}
+
+#[tokio::test]
+async fn known_issue_isolated_broker_counts_every_timeline_as_without_quorum() {
+    let (fixture, _) = start_with_isolated_standby().await;
+    let _listener = block_standby_probes(&fixture).await;
+    let standby = fixture.cluster.get_node(STANDBY);
+    wait_until("the gauge counts the timeline", async || {
+        let gauge = standby.fetch_metric("walbroker_fleet_timelines_without_quorum");
+        gauge.await.is_ok_and(|count| count == 1.0)
+    })
+    .await;
+    fixture.append_bytes(1).await;
 }
 
 #[tokio::test]

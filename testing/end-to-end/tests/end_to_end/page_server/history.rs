@@ -1,5 +1,7 @@
 //! Pages of branches and of past LSNs.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -350,20 +352,38 @@ async fn follower_serves_sleeping_branches_and_past_pages_without_the_owner() {
     branch.verify_pages(client).await;
 }
 
-#[tokio::test]
-async fn store_verify_names_each_timeline_that_needs_a_lost_or_damaged_snapshot() {
+/// Returns a cluster, a log whose first segment has expired, and the directory of its snapshot.
+async fn start_with_snapshot() -> (TestCluster, Log, std::path::PathBuf) {
     let cluster = TestCluster::start(|settings| {
         settings.store = None;
         settings.page_server_arguments = vec!["--checkpoint-interval=200ms".to_owned()];
     })
     .await;
     let client = &cluster.connect_client().await;
-    let mut parent = Log::create(client, SEGMENT_BYTES).await;
-    parent.append_updates(client, 30).await;
-    parent.expire_log(client, Lsn(SEGMENT_BYTES)).await;
-    let branch = parent.create_branch(client, Lsn(40_000)).await;
+    let mut log = Log::create(client, SEGMENT_BYTES).await;
+    log.append_updates(client, 30).await;
+    log.expire_log(client, Lsn(SEGMENT_BYTES)).await;
     let store = std::path::PathBuf::from(cluster.get_store_settings().store.unwrap());
-    let directory = store.join(parent.get_history_prefix(client).await);
+    let directory = store.join(log.get_history_prefix(client).await);
+    (cluster, log, directory)
+}
+
+#[tokio::test]
+async fn known_issue_lost_snapshot_leaves_the_health_ok() {
+    let (cluster, _, directory) = start_with_snapshot().await;
+    std::fs::remove_dir_all(directory).unwrap();
+    // The log nodes report a lost segment within this time.
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    crate::support::wait_for_status_text(&cluster, "health: ok", true).await;
+    let output = collect_output(cluster.build_command(&["store", "verify"]), &[]).await;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("the page snapshot at"));
+}
+
+#[tokio::test]
+async fn store_verify_names_each_timeline_that_needs_a_lost_or_damaged_snapshot() {
+    let (cluster, parent, directory) = start_with_snapshot().await;
+    let client = &cluster.connect_client().await;
+    let branch = parent.create_branch(client, Lsn(40_000)).await;
     let expect_problems = async |readers: &[&Log]| {
         let output = collect_output(cluster.build_command(&["store", "verify"]), &[]).await;
         let report = String::from_utf8_lossy(&output.stdout);
