@@ -12,4 +12,4 @@
 
 **Test.** `clock_of_a_branchs_creator_decides_no_answer`, `branch_of_a_deleted_parent_dates_only_its_own_creation`, `segments_date_the_log_while_the_store_refuses_the_clock_probe`.
 
-**Rejected.** Descending by LSN alone would refuse even the present for an unwritten branch whose parent is deleted. It also answered below the fork just after a creation, because replicas date a commit up to a second late. For that second, the creator's time counts if the source confirms it, so a creator's clock that is behind by under a second still shifts the answer by that much.
+**Rejected.** Descending by LSN alone would refuse even the present for an unwritten branch whose parent is deleted. It also answered below the fork just after a creation, because replicas date a commit up to a second late. For that second, the creator's time counts if the source confirms it, so a creator's clock that is behind by under a second still shifts the answer by that much: `known_issue_branch_answers_early_by_the_subsecond_lag_of_its_creators_clock`.

@@ -13,3 +13,5 @@
 **Test.** `preview_counts_the_log_that_the_expiry_of_a_branch_releases`.
 
 **Rejected.** One node cannot plan it alone: it has the pins, but not the branches' specs and progress.
+
+**Open.** A verified replica that has missed uploads counts too little, and reports nothing as unchecked: `known_issue_preview_omits_the_segments_that_its_replica_has_missed`. The store could show its missing segments, but not a consumer's missed reports. A whole fix needs two replicas' progress for each timeline.

@@ -8,7 +8,7 @@
 
 **Fix.** The uploader writes its own time into the segment's metadata, and a segment is old only on both clocks. A directory raises the file's time instead. A lookup goes on without the probe. A segment that is dated in the future is skipped, because it postponed every check of its timeline.
 
-**Cost.** One header, which 0.6.0 ignores. Segments of 0.6.0 keep their single time. In a directory, a file server that stays behind delays expiry.
+**Cost.** One header, which 0.6.0 ignores. Segments of 0.6.0 keep their single time: `known_issue_segment_without_an_upload_time_expires_by_the_stores_clock_alone`. In a directory, a file server that stays behind delays expiry.
 
 **Test.** `segment_that_the_store_dates_too_early_is_not_old`, `segments_date_the_log_while_the_store_refuses_the_clock_probe`, `segments_that_are_dated_in_the_future_postpone_no_expiry`.
 

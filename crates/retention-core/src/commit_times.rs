@@ -204,7 +204,12 @@ pub fn find_lsn(
         ),
     };
     let next_lsn = next_bounds.map(|bounds| bounds.commit_lsn);
-    let earlier_answer = earlier.map_or_else(LsnAtTime::default, |(earlier_index, series)| {
+    // A replica that is still empty later, as a branch's is before its creation, needs no unbroken record.
+    let empty_answer = LsnAtTime {
+        lsn: Lsn(0),
+        is_exact: next_lsn == Some(Lsn(0)) && !is_late,
+    };
+    let earlier_answer = earlier.map_or(empty_answer, |(earlier_index, series)| {
         let (_, lsn) = series.last_sample;
         let is_complete = has_no_gap(earlier_index) || (next_lsn == Some(lsn) && !is_late);
         let is_exact = is_complete && !series.is_late(unix_millis);
@@ -287,6 +292,28 @@ mod tests {
             assert!(
                 search_windows(&windows, millis, to_bounds(99, 101)).is_exact,
                 "at {millis}"
+            );
+        }
+    }
+
+    #[test]
+    fn answer_before_a_gap_is_exact_only_if_the_replica_was_empty_afterwards() {
+        for (previous_bounds, is_exact) in [
+            (to_bounds(0, 0), true),
+            (to_bounds(0, 1), false),
+            (to_bounds(1, 1), false),
+        ] {
+            let (mut windows, bounds) = ([TimeWindow::new(10_000)], to_bounds(2, 2));
+            let sample = CommitSample {
+                timeline: TIMELINE,
+                previous_bounds,
+                bounds,
+            };
+            windows[0].add_samples(11_000, &[sample]);
+            let lsn = Lsn(0);
+            assert_eq!(
+                search_windows(&windows, 5000, bounds),
+                LsnAtTime { lsn, is_exact }
             );
         }
     }

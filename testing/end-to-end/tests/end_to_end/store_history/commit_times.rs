@@ -60,6 +60,30 @@ async fn create_child(client: &Client, parent: TimelineId) -> TimelineId {
     request.timeline
 }
 
+/// Creates a branch at the end of `parent`, as a client does whose clock shows `unix_millis`.
+async fn create_child_with_clock(
+    client: &Client,
+    parent: TimelineId,
+    unix_millis: u64,
+) -> TimelineId {
+    let (reader, catalog) = (client.get_reader(), client.get_catalog_client());
+    let lsn = reader.get_commit_lsn(parent).await.unwrap();
+    reader.archive_log(parent, lsn).await.unwrap();
+    let timeline = rand::random::<u128>().into();
+    let fork = Fork {
+        timeline,
+        parent,
+        lsn,
+        unix_millis,
+    };
+    let plan = (catalog.get_catalog()).plan_branch(fork, Some(ConsumerSpec::NONE));
+    let (request, change) = plan.unwrap();
+    let requests = [request];
+    let creation = catalog.create_timelines_with(&requests, vec![change]);
+    creation.await.unwrap();
+    timeline
+}
+
 async fn get_members(client: &Client, timeline: TimelineId) -> [NodeId; 3] {
     let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
     catalog.get_timeline(timeline).unwrap().membership.members
@@ -170,29 +194,35 @@ async fn clock_of_a_branchs_creator_decides_no_answer() {
         .timeline;
     let early_lsn = append_bytes(&client, parent, 1000).await;
     let early_time = take_quiet_time().await;
-    let lsn = append_bytes(&client, parent, 1000).await;
-    client.get_reader().archive_log(parent, lsn).await.unwrap();
-    let catalog = client.get_catalog_client();
+    append_bytes(&client, parent, 1000).await;
     for unix_millis in [1, u64::MAX / 2] {
-        let timeline = rand::random::<u128>().into();
-        let fork = Fork {
-            timeline,
-            parent,
-            lsn,
-            unix_millis,
-        };
-        let plan = catalog
-            .get_catalog()
-            .plan_branch(fork, Some(ConsumerSpec::NONE));
-        let (request, change) = plan.unwrap();
-        (catalog
-            .create_timelines_with(&[request], vec![change])
-            .await)
-            .unwrap();
+        let timeline = create_child_with_clock(&client, parent, unix_millis).await;
         let late_lsn = append_bytes(&client, timeline, 5000).await;
         expect_lsn(&cluster, timeline, take_quiet_time().await, late_lsn).await;
         expect_lsn(&cluster, timeline, early_time, early_lsn).await;
     }
+}
+
+#[tokio::test]
+async fn restart_before_a_branchs_creation_leaves_an_earlier_time_exact() {
+    let (mut cluster, client, _) = start_log_nodes(&[]).await;
+    let log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    // On a busy machine, a replica can be late, or stop before it has stored its commit times.
+    for _ in 0..5 {
+        let lsn = append_bytes(&client, log.timeline, 1000).await;
+        let time = take_quiet_time().await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.stop_nodes().await.unwrap();
+        cluster.start_nodes().await.unwrap();
+        let child = create_child(&client, log.timeline).await;
+        append_bytes(&client, child, 500).await;
+        take_quiet_time().await;
+        let answer = client.find_lsn(child, time).await.unwrap();
+        if answer.is_exact {
+            return assert_eq!(answer.lsn, lsn);
+        }
+    }
+    panic!("no branch has an exact LSN for a time before its creation");
 }
 
 #[tokio::test]
@@ -283,4 +313,70 @@ async fn known_issue_former_members_keep_commit_times_from_before_a_repair() {
     run_node_command(&cluster, "drain", &get_members(&client, timeline).await).await;
     // No byte of the present log was committed by then.
     assert_eq!(client.find_lsn(timeline, time).await.unwrap().lsn, lost_lsn);
+}
+
+#[tokio::test]
+async fn known_issue_segment_without_an_upload_time_expires_by_the_stores_clock_alone() {
+    let (_cluster, client, service) = start_on_service(3).await;
+    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    log.extend_to(&client, 4).await;
+    log.wait_for_segments(&client, true).await;
+    let key = format_segment_key(log.timeline, SegmentIndex(1));
+    // Release 0.6.0 sets no upload time.
+    assert!((service.remove_metadata(&key, "walbroker-upload-time")).unwrap());
+    (service.backdate_object(&key, Duration::from_hours(48))).unwrap();
+    let preview = client.preview_retention_policy(RetentionScope::Cluster, build_policy(86_400));
+    assert_eq!(preview.await.unwrap().byte_count, 2 * SEGMENT_BYTES);
+}
+
+#[tokio::test]
+async fn known_issue_preview_omits_the_segments_that_its_replica_has_missed() {
+    // The fourth node keeps the catalog available.
+    let (mut cluster, client, _service) = start_on_service(4).await;
+    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    log.extend_to(&client, 1).await;
+    let members = (get_members(&client, log.timeline).await).map(NodeName::LogNode);
+    wait_for_commit(&client, &log, &members).await;
+    cluster.stop_node(members[0]).await.unwrap();
+    log.extend_to(&client, 4).await;
+    let preview_policy = async || {
+        let preview = client.preview_retention_policy(RetentionScope::Cluster, build_policy(1));
+        preview.await.ok()
+    };
+    wait_until("the running replicas count three segments", async || {
+        (preview_policy().await).is_some_and(|preview| preview.byte_count == 3 * SEGMENT_BYTES)
+    })
+    .await;
+    // Without its peers, the returning replica is verified and stays behind.
+    for &name in &members[1..] {
+        cluster.stop_node(name).await.unwrap();
+    }
+    cluster.start_node(members[0]).await.unwrap();
+    wait_until(
+        "the preview has no byte and no unchecked timeline",
+        async || preview_policy().await == Some(Default::default()),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn known_issue_branch_answers_early_by_the_subsecond_lag_of_its_creators_clock() {
+    let (_cluster, client, _) = start_log_nodes(&[]).await;
+    let log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    let writer = client.open_writer(log.timeline).await.unwrap();
+    // It shows only if the replicas date the append within 0.9 s.
+    wait_until("an exact answer has later bytes", async || {
+        let time = SystemTime::now();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let lsn = writer.append(vec![1; 1000]).await.unwrap();
+        let unix_millis = time
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap()
+            .as_millis();
+        let child = create_child_with_clock(&client, log.timeline, unix_millis as u64).await;
+        take_quiet_time().await;
+        let is_exact = true;
+        client.find_lsn(child, time).await.unwrap() == TimeLsn { lsn, is_exact }
+    })
+    .await;
 }
