@@ -23,7 +23,8 @@ assumed that a restarted primary must answer every read.
 **Cost.** A restarted primary answers no read of a table until walbroker streams, so not in an outage. A terminated backend keeps its connection slot until then. Each writing
 transaction has two more system calls, and each statement on a table one.
 
-**What remains.** Roles, the list of databases, the errors of statements about missing or existing objects, and logical decoding on the primary can still reflect such a transaction.
+**What remains.** Roles, the list of databases and the errors of statements about missing or existing objects can still reflect such a transaction.
+[Logical decoding](bug-logical-decoding-before-quorum.md) has its own fix.
 
 **Tests.** `postgres::module::terminated_commit_stays_invisible_until_a_quorum_has_it` and `restarted_primary_shows_no_transaction_until_a_quorum_has_it`.
 `known_issue_restarted_primary_shows_an_unconfirmed_role` shows what remains.

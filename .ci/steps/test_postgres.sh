@@ -23,8 +23,8 @@ run_postgres_tests() {
 
 test_postgres_versions() {
   install_debian_packages postgresql openssl
-  run_postgres_tests 16 module:: requirements::
-  run_postgres_tests 17 module:: requirements::
+  run_postgres_tests 16 decoding:: module:: requirements::
+  run_postgres_tests 17 decoding:: module:: requirements::
   run_postgres_tests 18 --skip fleet:: --skip patroni::
   PATH=$TEMPORARY_DIRECTORY/postgresql-18/bin:$PATH WALBROKER_TEST_OTHER_PG_CONFIG=/usr/bin/pg_config \
     cargo test --locked --workspace --test postgres -- --ignored fleet::

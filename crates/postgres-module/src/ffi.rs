@@ -48,6 +48,8 @@ pub(crate) const CONTROL_CHECKPOINT_OFFSET: usize = 32;
 pub(crate) const OAT_FUNCTION_EXECUTE: c_int = 4;
 
 pub(crate) const RM_XLOG_ID: u8 = 0;
+pub(crate) const RM_XACT_ID: usize = 1;
+pub(crate) const RM_LOGICALMSG_ID: usize = 21;
 pub(crate) const XLOG_NOOP: u8 = 0x20;
 
 /// From `FirstUnpinnedObjectId` to `FirstNormalObjectId`: the objects that the scripts of `initdb` create.
@@ -84,6 +86,23 @@ impl List {
             })
         }
     }
+}
+
+pub(crate) type DecodeRecord = unsafe extern "C" fn(Pointer, *const RecordBuffer);
+
+/// The start of `XLogRecordBuffer`.
+#[repr(C)]
+pub(crate) struct RecordBuffer {
+    start_lsn: u64,
+    pub(crate) end_lsn: u64,
+}
+
+/// `RmgrData`.
+#[repr(C)]
+pub(crate) struct ResourceManager {
+    name: *const c_char,
+    recovery_functions: [Pointer; 6],
+    pub(crate) decode_record: Option<DecodeRecord>,
 }
 
 /// The start of `WalSndCtlData`.
@@ -142,6 +161,7 @@ unsafe extern "C" {
     pub(crate) static mut ProcDiePending: c_int;
     pub(crate) static mut ProcessUtility_hook: Option<ProcessUtility>;
     pub(crate) static mut QueryCancelPending: c_int;
+    pub(crate) static mut RmgrTable: [ResourceManager; 256];
     pub(crate) static mut WalReceiverFunctions: *mut ReceiverFunction;
     pub(crate) static mut WalSndCtl: *const WalSenderControl;
     pub(crate) static mut XactLastRecEnd: u64;
@@ -262,6 +282,11 @@ pub(crate) unsafe fn get_setting<'a>(name: &CStr) -> &'a CStr {
             CStr::from_ptr(value)
         }
     }
+}
+
+/// Returns the highest LSN that walbroker has confirmed since the server's start.
+pub(crate) unsafe fn get_confirmed_lsn() -> u64 {
+    unsafe { (&raw const (*WalSndCtl).confirmed_flush_lsn).read_volatile() }
 }
 
 /// Returns the server's major version.

@@ -11,6 +11,7 @@
 //! | `pg_terminate_backend` | The connection closes without a result, and the commit keeps waiting. |
 //! | A shutdown or a crash | The connection closes without a result. After the restart, `reads` wait. |
 //! | `nextval` in a transaction that writes nothing | The commit waits. |
+//! | Logical decoding, which reads the local WAL | It waits before each commit record. |
 //!
 //! `first_commit` makes a server that walbroker has not found refuse commits. `promotion` keeps a
 //! crashed standby from becoming a primary, and `old_slots` a former primary from retaining all WAL.
@@ -22,6 +23,7 @@ mod cancellation;
 mod commits;
 mod connections;
 mod conninfo;
+mod decoding;
 mod ffi;
 mod first_commit;
 mod functions;
@@ -97,6 +99,7 @@ unsafe extern "C" fn initialize_module() {
         connections::create_lock_file();
         first_commit::define_timeout();
         commits::install_hooks();
+        decoding::install_hooks();
         functions::install_hook();
         reads::install_hooks();
         promotion::install_hook();

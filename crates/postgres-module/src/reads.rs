@@ -89,7 +89,7 @@ unsafe fn is_start_confirmed() -> bool {
     unsafe {
         // Both are zero after a clean shutdown, whose checkpoint follows every commit.
         let replay_lsn = ffi::GetXLogReplayRecPtr(&mut replay_timeline);
-        let confirmed_lsn = (&raw const (*ffi::WalSndCtl).confirmed_flush_lsn).read_volatile();
+        let confirmed_lsn = ffi::get_confirmed_lsn();
         checkpoint_lsn == 0
             || confirmed_lsn >= checkpoint_lsn.max(replay_lsn)
             || has_only_slots_before(replay_timeline)

@@ -12,11 +12,16 @@ use crate::history_digests::has_segment_digest;
 use crate::lineage::Lineage;
 use crate::link_owner::LinkOwner;
 use crate::names::SlotName;
-use crate::records::{ends_in_switch_padding, has_complete_record, is_last_transaction_time};
+use crate::records::{
+    ends_in_switch_padding, find_divergence, has_complete_record, is_last_transaction_time,
+};
 use crate::server::{Server, read_last_segment};
 
 /// How many segments are searched for the last transaction. An idle server soon stops switching them.
 const MAX_SEARCH_SEGMENT_COUNT: u64 = 8;
+
+/// How much WAL before the last segment is compared. It delays a failover, and may come from the store.
+const MAX_EARLIER_WAL_BYTES: u64 = 256 << 20;
 
 /// The part of one timeline that a recovery can replay.
 struct Member {
@@ -160,6 +165,43 @@ impl<'a> Ancestry<'a> {
             && (LinkOwner::read_from(server, self.timeline).await?)
                 .is_recorded(self.client)
                 .await?)
+    }
+
+    /// Fails if one of the complete segments that `server` still has below `lsn` holds a valid record that
+    /// the timeline lacks. A former primary can stream equal segments after WAL of its own.
+    pub(crate) async fn verify_earlier_segments(
+        &self,
+        server: &mut Server,
+        lsn: Lsn,
+    ) -> Result<(), PostgresError> {
+        let (spec, end_lsn) = self.find_shared_end(lsn)?;
+        let catalog = self.client.get_catalog_client().get_catalog();
+        let mut end_lsn = spec.segment_size.round_down(end_lsn);
+        let start_lsn = Lsn(end_lsn.0.saturating_sub(MAX_EARLIER_WAL_BYTES))
+            .max(spec.start_lsn)
+            .max(catalog.get_archive_start_lsn(spec));
+        while end_lsn > start_lsn {
+            let header_lsn = spec.segment_size.round_down(Lsn(end_lsn.0 - 1));
+            let local = match server.read_range(header_lsn..end_lsn).await {
+                Err(PostgresError::WalRemoved(_)) => break,
+                result => result?,
+            };
+            let reader = self.client.get_reader();
+            let committed = match reader.read_range(spec.id, header_lsn..end_lsn).await {
+                Ok(committed) => committed,
+                // An expired or damaged segment is no evidence against the server, which does not need it.
+                Err(error) => {
+                    tracing::warn!(%error, %end_lsn, "cannot compare the standby's WAL below end_lsn");
+                    break;
+                }
+            };
+            let divergence = find_divergence(self.client, spec, header_lsn, &local, &committed);
+            if let Some(difference_lsn) = divergence.await? {
+                return Err(PostgresError::Diverged(difference_lsn));
+            }
+            end_lsn = header_lsn;
+        }
+        Ok(())
     }
 
     /// Compares the last segment that `server` shares below `lsn`, and returns the segment boundary

@@ -1,5 +1,6 @@
 //! Records base backups as holds, so that no expiry removes the WAL that they need.
 
+use std::io;
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,9 +13,10 @@ use walbroker_core::{Lsn, TimelineId};
 use crate::PostgresError;
 use crate::lineage::Lineage;
 use crate::names::{parse_lsn, parse_timeline_number};
+use crate::ownership::RecordedTimelines;
 use crate::promotion::has_seal_promise;
-use crate::records::find_backup_end;
-use crate::restore::check_data_directory;
+use crate::records::{ControlCheckpoint, find_backup_end};
+use crate::restore::{check_data_directory, read_optional_file};
 use crate::socket::read_text;
 
 /// Precedes a backup's label in the name of its hold.
@@ -97,6 +99,9 @@ pub async fn record_backup(
         let end_timeline = timeline.with_postgres_timeline(number);
         wait_for_backup_end(client, &lineage, end_timeline, end, timeout).await?;
     }
+    if RecordedTimelines::read_from(directory)?.is_empty() {
+        verify_checkpoint(client, timeline, directory, timeout).await?;
+    }
     let hold = client.create_hold(spec.id, &name, lsn).await?;
     require_same_start(spec.id, &hold)?;
     // The hold stops every later expiry, so none can follow this check.
@@ -105,6 +110,42 @@ pub async fn record_backup(
         return Err(PostgresError::ExpiredSuccessor(successor));
     }
     Ok(hold)
+}
+
+/// Fails unless the lineage of `timeline` has the last checkpoint of the backup in `directory`. Its LSN,
+/// transaction ids and time tell the copies of a template apart, if the backup does not name its database.
+async fn verify_checkpoint(
+    client: &Client,
+    timeline: TimelineId,
+    directory: &Path,
+    timeout: Duration,
+) -> Result<(), PostgresError> {
+    let path = directory.join("global/pg_control");
+    // The `backup_label` alone can be recorded, as for a backup in tar format.
+    let Some(content) = read_optional_file(&path)? else {
+        return Ok(());
+    };
+    let cause = io::ErrorKind::UnexpectedEof.into();
+    let checkpoint =
+        ControlCheckpoint::parse(&content).ok_or(PostgresError::ReadFile { path, cause })?;
+    let timeline = timeline.with_postgres_timeline(checkpoint.postgres_timeline);
+    let (spec, lsn) = (client.find_timeline(timeline).await?, checkpoint.lsn);
+    // The hold fails with a more precise error.
+    if lsn < (client.get_catalog_client().get_catalog()).get_archive_start_lsn(&spec) {
+        return Ok(());
+    }
+    let deadline = Instant::now() + timeout;
+    loop {
+        let commit_lsn = client.get_reader().get_commit_lsn(timeline).await?;
+        match checkpoint
+            .compare_with_log(client, &spec, commit_lsn)
+            .await?
+        {
+            Some(true) => return Ok(()),
+            None if Instant::now() < deadline => tokio::time::sleep(COMMIT_POLL_INTERVAL).await,
+            _ => return Err(PostgresError::UnknownCheckpoint { timeline, lsn }),
+        }
+    }
 }
 
 /// Returns the PostgreSQL timeline and the LSN of the backup's end, if it has a manifest.

@@ -227,6 +227,8 @@ pub enum PostgresError {
         "the backup cannot be recovered, because it needs WAL that the history of timeline {0} lacks, as after a failover during the backup: take a new base backup"
     )]
     AbandonedBackup(TimelineId),
+    #[error("timeline {timeline} lacks the backup's checkpoint at LSN {}: check that the backup belongs to this database, and that its server is ingested", format_lsn(*lsn))]
+    UnknownCheckpoint { timeline: TimelineId, lsn: Lsn },
     #[error("the end of the backup is not in the committed WAL of timeline {timeline}, which ends at LSN {}: check that the backup is complete, and that its server is ingested", format_lsn(*commit_lsn))]
     UncommittedBackup {
         timeline: TimelineId,

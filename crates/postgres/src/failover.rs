@@ -160,6 +160,11 @@ async fn seal_and_promote(
     }?;
     wait_for_target_timeline(standby, spec, timeout).await?;
     check_catalog_writes(client, spec).await?;
+    {
+        let (mut server, ancestry, lsn) =
+            prepare_comparison(client, standby, session, spec).await?;
+        ancestry.verify_earlier_segments(&mut server, lsn).await?;
+    }
     // An earlier attempt's slot retains nothing once invalidated, and PostgreSQL 18 cannot reuse it.
     let drop_invalidated_slot = format!(
         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots \
@@ -260,11 +265,8 @@ async fn compare_standby_wal(
 ) -> Result<Lsn, PostgresError> {
     let start_time = Instant::now();
     loop {
-        // Read first, so that it belongs to the server's timeline or to an earlier one.
-        let replay_lsn = get_replay_lsn(session).await?;
-        let mut server = Server::connect(standby).await?;
-        let lsn = find_comparable_lsn(client, &server, spec, replay_lsn).await?;
-        let ancestry = Ancestry::load_from(client, spec.id, lsn).await?;
+        let (mut server, ancestry, lsn) =
+            prepare_comparison(client, standby, session, spec).await?;
         let verification = async {
             let retained_lsn = ancestry.verify_server(&mut server, lsn).await?;
             // A standby that is behind is compared again before its promotion.
@@ -286,6 +288,22 @@ async fn compare_standby_wal(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Returns a replication connection to `standby`, the ancestry of `spec`, and the LSN below which their
+/// WAL must be equal.
+async fn prepare_comparison<'a>(
+    client: &'a Client,
+    standby: &PrimarySettings,
+    session: &mut Connection,
+    spec: &TimelineSpec,
+) -> Result<(Server, Ancestry<'a>, Lsn), PostgresError> {
+    // Read first, so that it belongs to the server's timeline or to an earlier one.
+    let replay_lsn = get_replay_lsn(session).await?;
+    let server = Server::connect(standby).await?;
+    let lsn = find_comparable_lsn(client, &server, spec, replay_lsn).await?;
+    let ancestry = Ancestry::load_from(client, spec.id, lsn).await?;
+    Ok((server, ancestry, lsn))
 }
 
 /// Checks the standby's PostgreSQL timeline, and returns the LSN up to which it can send the WAL

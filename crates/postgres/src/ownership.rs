@@ -36,6 +36,10 @@ impl RecordedTimelines {
         Self::parse(&String::from_utf8_lossy(&content.unwrap_or_default()))
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Returns `None` if the server lacks the module, or has that of version 0.6.0.
     pub(crate) async fn query_server(
         connection: &mut Connection,

@@ -7,6 +7,7 @@ use walbroker_local_cluster::{ChildProcess, Signal};
 
 use super::fixture::*;
 use super::host::*;
+use super::known_issues::assert_known_issue;
 use super::operations::*;
 use super::promotions::count_rows;
 use crate::support::{expect_failure, wait_until};
@@ -221,4 +222,42 @@ async fn failover_calls_no_function_of_the_database_owner() {
     fixture.primary.run_query(sql).await.unwrap();
     let standby = fixture.start_standby("standby", "").await;
     fixture.run_failover(&standby).await;
+}
+
+/// Returns a backup of `blog` that does not name its database, and the primaries of `shop` and `blog`.
+async fn create_unmarked_backup(host: &mut Host) -> (LocalPostgres, [LocalPostgres; 2]) {
+    let shop = host.create_database("shop").await;
+    let blog = host.create_database("blog").await;
+    let backup = host.create_backup(&blog, "backup").await;
+    // A server without the module, or with that of version 0.6.0, writes no such file.
+    fs::remove_file(backup.data_directory.join("walbroker_timelines")).unwrap();
+    // The log of `shop` must extend beyond the backup's end.
+    insert_rows(&shop, 100_000).await;
+    (backup, [shop, blog])
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn unmarked_backup_is_recorded_only_for_its_own_database() {
+    let mut host = Host::start().await;
+    let (backup, _primaries) = create_unmarked_backup(&mut host).await;
+    let directory = backup.data_directory.to_str().unwrap();
+    let arguments = ["postgres", "record-backup", "shop", "monday", directory];
+    let command = host.cluster.build_command(&arguments);
+    expect_failure(command, "lacks the backup's checkpoint").await;
+    let arguments = ["postgres", "record-backup", "blog", "monday", directory];
+    let mut command = host.cluster.build_command(&arguments);
+    read_output(&mut command).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_backup_label_of_another_copy_of_the_template_is_recorded() {
+    let mut host = Host::start().await;
+    let (backup, _primaries) = create_unmarked_backup(&mut host).await;
+    fs::remove_file(backup.data_directory.join("global/pg_control")).unwrap();
+    let directory = backup.data_directory.to_str().unwrap();
+    let arguments = ["postgres", "record-backup", "shop", "monday", directory];
+    let result = read_output(&mut host.cluster.build_command(&arguments)).await;
+    assert_known_issue(result.is_ok(), result);
 }

@@ -1,0 +1,65 @@
+//! Finds the last checkpoint of a data directory in a timeline.
+
+use std::ops::Range;
+
+use walbroker_catalog::TimelineSpec;
+use walbroker_client::Client;
+use walbroker_core::Lsn;
+
+use super::{RECORD_HEADER_BYTES, RecordReader};
+use crate::PostgresError;
+
+/// The offset of `checkPoint` in `pg_control`. `checkPointCopy` follows it.
+const CONTROL_CHECKPOINT_OFFSET: usize = 32;
+
+/// A record's `CheckPoint` follows its header, and the id and length of its data.
+const RECORD_DATA_OFFSET: u64 = RECORD_HEADER_BYTES + 2;
+
+/// The offset of `ThisTimeLineID` in a `CheckPoint`.
+const TIMELINE_OFFSET: usize = 8;
+
+/// The fields from `redo` to `PrevTimeLineID`, from `nextXid` to `oldestMultiDB`, and `time`, which have
+/// these offsets in versions 15 to 18. Padding is not compared.
+const COMPARED_RANGES: [Range<usize>; 3] = [0..16, 24..60, 64..CHECKPOINT_PREFIX_BYTES];
+const CHECKPOINT_PREFIX_BYTES: usize = 72;
+
+/// The copy of a checkpoint record in `pg_control`.
+pub(crate) struct ControlCheckpoint {
+    pub(crate) lsn: Lsn,
+    pub(crate) postgres_timeline: u32,
+    prefix: [u8; CHECKPOINT_PREFIX_BYTES],
+}
+
+impl ControlCheckpoint {
+    /// Returns `None` if `control_file` is truncated.
+    pub(crate) fn parse(control_file: &[u8]) -> Option<Self> {
+        let (lsn, copy) = (control_file.get(CONTROL_CHECKPOINT_OFFSET..)?).split_first_chunk()?;
+        Some(Self {
+            prefix: *copy.first_chunk()?,
+            lsn: Lsn(u64::from_ne_bytes(*lsn)),
+            postgres_timeline: u32::from_ne_bytes(*copy[TIMELINE_OFFSET..].first_chunk()?),
+        })
+    }
+
+    /// Returns whether the WAL of `spec` has this checkpoint, or `None` if `end_lsn` is too low to tell.
+    pub(crate) async fn compare_with_log(
+        &self,
+        client: &Client,
+        spec: &TimelineSpec,
+        end_lsn: Lsn,
+    ) -> Result<Option<bool>, PostgresError> {
+        let mut reader = RecordReader::new(client, spec, end_lsn);
+        let Some(layout) = reader.read_layout(self.lsn).await? else {
+            return Ok(None);
+        };
+        // A page header can interrupt a field.
+        for offset in COMPARED_RANGES.into_iter().flatten() {
+            let lsn = layout.find_record_end(self.lsn, RECORD_DATA_OFFSET + offset as u64);
+            match reader.read_field(layout.skip_header(lsn)).await? {
+                Some([byte]) if byte == self.prefix[offset] => {}
+                field => return Ok(field.map(|_| false)),
+            }
+        }
+        Ok(Some(true))
+    }
+}
