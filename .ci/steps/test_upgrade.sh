@@ -1,6 +1,8 @@
 # shellcheck shell=bash
 # The upgrades from earlier releases, whose binaries are built from this repository's history.
-default_steps+=(test_upgrade)
+default_steps+=(install_releases)
+# Its scenarios check time limits, like those of test_scenarios.
+exclusive_steps+=(test_upgrade)
 
 # Keeps only the binary of the release "$1" at the commit "$2", and builds it once.
 install_release() (
@@ -14,11 +16,14 @@ install_release() (
   touch "$root/$commit"
 )
 
-test_upgrade() {
-  install_debian_packages postgresql
+install_releases() {
   install_release 0.6.0 4fb9ce34
   # The last release with format level 1, from which `cluster upgrade` migrates.
   install_release 0.5.0 605acfc2
-  rm -rf "$TEMPORARY_DIRECTORY/target"
+}
+
+test_upgrade() {
+  install_debian_packages postgresql
+  install_releases
   cargo test --locked --workspace --test upgrade -- --ignored
 }
