@@ -13,4 +13,5 @@
 
 - **Cost.** Twice the listings, and 75 s on Kubernetes. A refusal after the retirement leaves both stores read-only until the operator has copied the difference.
 - **Not covered.** An unreachable node that is paused, or cannot complete its check, for all of the 75 s can still upload to the retired store. `store verify` lists those segments, before the old bucket is deleted.
+  `known_issue_node_that_missed_the_retirement_uploads_to_the_retired_store` shows the upload with a node's store client, without the wait. In a resumed process, the overdue check races with that upload.
 - **Test.** `adoption_refuses_a_copy_that_lacks_a_write_from_just_after_the_retirement`.

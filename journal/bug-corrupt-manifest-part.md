@@ -12,5 +12,6 @@ so it needs no format level. A second copy of each part would also survive a los
 **Cost.** Up to 64 KiB for each part.
 
 **What remains.** A missing or truncated part, a part that 0.6.0 has written, and the file `manifest` itself still empty the disk, which is then rebuilt from its peers.
+`known_issue_truncated_or_missing_part_without_a_repairer_or_at_a_start_leaves_the_disk_empty` and `known_issue_corrupt_manifest_leaves_the_disk_empty` show the first and the last.
 
 **Test.** `start_restores_a_damaged_range_of_a_part_and_then_replaces_the_part`.

@@ -193,7 +193,7 @@ fn running_store_replaces_a_damaged_part_and_loses_nothing() {
 }
 
 #[test]
-fn truncated_or_missing_part_without_a_repairer_or_at_a_start_leaves_the_disk_empty() {
+fn known_issue_truncated_or_missing_part_without_a_repairer_or_at_a_start_leaves_the_disk_empty() {
     for (kind, is_merged) in (1..3).flat_map(|kind| [(kind, false), (kind, true)]) {
         let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
         damage_part(&fixture, kind);
@@ -208,6 +208,20 @@ fn truncated_or_missing_part_without_a_repairer_or_at_a_start_leaves_the_disk_em
         ));
         assert!(fixture.model.timelines.is_empty());
         assert_eq!(count_parts(&fixture), 0);
+    }
+}
+
+#[test]
+fn known_issue_corrupt_manifest_leaves_the_disk_empty() {
+    for is_corrupt in [false, true] {
+        let mut fixture = create_fixture(FormatLevel::LATEST, 10);
+        edit_files(&fixture, |files| {
+            files.get_mut(MANIFEST_NAME).unwrap()[40] ^= u8::from(is_corrupt);
+        });
+        let verification = fixture.recover_store();
+        assert_eq!(verification.has_new_corruption(), is_corrupt);
+        let expected_count = if is_corrupt { 0 } else { 10 };
+        assert_eq!(fixture.model.timelines.len(), expected_count);
     }
 }
 

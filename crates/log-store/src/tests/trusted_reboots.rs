@@ -1,9 +1,9 @@
 //! Which disks may continue their generation after a reboot.
 
-use walbroker_core::storage::DiskVerification;
+use walbroker_core::storage::{DiskVerification, WriteOperation};
 
 use super::fixture::Fixture;
-use super::memory_file_system::Fault;
+use super::memory_file_system::{Fault, Snapshot};
 use super::model::Model;
 use crate::OpenMode;
 use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
@@ -97,6 +97,32 @@ fn disk_without_birth_times_is_not_trusted() {
     fixture.file_system.lock_disk().has_birth_times = false;
     fixture.restart_store().unwrap();
     assert!(!is_trusted_after_reboot(&mut fixture));
+}
+
+/// A replica's metadata holds its promised term. A block-level rollback keeps every fingerprint.
+#[test]
+fn known_issue_rolled_back_disk_is_trusted_without_its_promises() {
+    for keeps_inodes in [true, false] {
+        let mut fixture = start_store(0);
+        let old_model = fixture.model.clone();
+        let snapshot = fixture.file_system.lock_disk().take_snapshot();
+        fixture.write_batch(vec![WriteOperation::SetMetadata {
+            timeline: 1.into(),
+            metadata: "promised term 2".into(),
+        }]);
+        fixture.append_bytes([1], 10);
+        assert!(fixture.model != old_model);
+
+        fixture.store = None;
+        if !keeps_inodes {
+            let mut disk = fixture.file_system.lock_disk();
+            disk.restore_snapshot(&Snapshot::new());
+        }
+        fixture.file_system.lock_disk().restore_snapshot(&snapshot);
+        // The next call asserts that a trusted disk has exactly this state.
+        (fixture.model, fixture.attempted_model) = (old_model.clone(), old_model);
+        assert_eq!(is_trusted_after_reboot(&mut fixture), keeps_inodes);
+    }
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod conflicting_changes;
 mod detached_files;
 mod fleet_starts;
 mod late_clone;
+mod late_deletions;
 mod lost_objects;
 mod mock_verifier;
 mod outdated_clients;

@@ -1,6 +1,6 @@
 //! The S3 operations of the store service.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
@@ -54,6 +54,7 @@ pub(super) struct State {
     pub(super) objects: ObjectTable,
     pub(super) faults: Mutex<FaultTable>,
     pub(super) log: Mutex<RequestLog>,
+    pub(super) stalled_keys: Mutex<HashSet<String>>,
     /// When the limited link of each caller becomes idle.
     link_idle_times: Mutex<HashMap<String, Instant>>,
     latency: StoreLatency,
@@ -73,6 +74,7 @@ impl State {
             clock_lag: settings.clock_lag,
             latency_random: Mutex::new(SmallRng::seed_from_u64(!settings.seed)),
             log: Mutex::default(),
+            stalled_keys: Mutex::default(),
             link_idle_times: Mutex::default(),
         }
     }
@@ -114,7 +116,11 @@ impl Exchange {
             match fault {
                 StoreFault::Latency(delay) => tokio::time::sleep(delay).await,
                 StoreFault::Bandwidth(rate) => self.transfer_body(rate).await,
-                StoreFault::Stall => removal.cancelled().await,
+                StoreFault::Stall => {
+                    let key = self.record.key.clone();
+                    self.state.stalled_keys.lock().insert(key);
+                    removal.cancelled().await
+                }
                 StoreFault::IgnoredCrc => self.ignores_crc = true,
                 StoreFault::IgnoredChecksums => (self.ignores_crc, self.ignores_md5) = (true, true),
                 StoreFault::NonAtomicCreate(delay) => {

@@ -148,6 +148,11 @@ impl StoreService {
         self.state.faults.lock().retain_rules(|_| false);
     }
 
+    /// Returns whether [`StoreFault::Stall`] has ever delayed a request for `key`.
+    pub fn has_stalled_request(&self, key: &str) -> bool {
+        self.state.stalled_keys.lock().contains(key)
+    }
+
     /// Returns the records since the last call, in order of completion.
     pub fn take_records(&self) -> Vec<RequestRecord> {
         std::mem::take(&mut self.state.log.lock().records)

@@ -124,6 +124,28 @@ async fn adoption_refuses_a_copy_that_lacks_a_write_from_just_after_the_retireme
     assert!(is_writable(&fixture, "new").await);
 }
 
+/// `paused` stands for a node that checks its store neither during the adoption nor before its next upload.
+#[tokio::test]
+async fn known_issue_node_that_missed_the_retirement_uploads_to_the_retired_store() {
+    let fixture = create_copied_cluster().await;
+    let paused = open_prefix(&fixture, "old");
+    paused.check_identity().await.unwrap().unwrap();
+    assert!(adopt_copy(&fixture).await.unwrap());
+    let upload = async |store: &RemoteStore| {
+        (store.upload_segment(TIMELINE, SegmentIndex(1), generate_bytes(2, 1024))).await
+    };
+    let error = upload(&open_prefix(&fixture, "old")).await.unwrap_err();
+    assert!(error.to_string().contains("is retired"), "{error}");
+
+    upload(&paused).await.unwrap();
+    let has_segment = |prefix| {
+        let key = format!("{prefix}/segments/{TIMELINE}/{:020}", 1);
+        !fixture.service.list_objects(&key).is_empty()
+    };
+    assert!(has_segment("old") && !has_segment("new"));
+    assert!(is_writable(&fixture, "new").await);
+}
+
 #[tokio::test]
 async fn adoption_refuses_each_kind_of_incomplete_or_foreign_copy() {
     let fixture = create_copied_cluster().await;

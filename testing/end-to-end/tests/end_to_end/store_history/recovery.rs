@@ -403,7 +403,8 @@ async fn bytes_that_a_merge_has_moved_are_recovered_from_the_objects_of_the_back
 async fn running_nodes_keep_and_serve_the_partial_segments_of_a_store_that_is_rolled_back_in_place()
 {
     let (mut cluster, [store, backup], log) = merge_partials_after_backup().await;
-    // Another node's deletion of the same objects may still be in flight.
+    // Another node's deletion of the same objects may still be in flight, and no node reports that.
+    // It would remove restored objects, which `late_deletions` shows.
     cluster.stop_nodes().await.unwrap();
     cluster.start_nodes().await.unwrap();
     // The identity and the write counters stay, so no node notices the rollback.
