@@ -18,4 +18,4 @@ batch a second succeeds, for over a minute. The run of 0.6.0 alone has the same 
 It probably also explains the slow exclusions and the one failure of this scenario that [earlier](history-check-0.6.0.md) [checks](release-checks-0.6.0.md) saw under load.
 
 **Open.** No fix has been tried. Callers turn to another committer after a timeout, and nothing seems to bring them back to one. It has no test of its own, because it has shown only on a saturated machine.
-CI now runs the upgrade alone, as it does the other scenarios. No limit or workload changed, and that hides the bug from CI without fixing it.
+Running the upgrade alone in CI was tried, and undone: a model reviewer found that it hides the bug.

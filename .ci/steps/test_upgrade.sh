@@ -1,8 +1,6 @@
 # shellcheck shell=bash
 # The upgrades from earlier releases, whose binaries are built from this repository's history.
-default_steps+=(install_releases)
-# Its scenarios check time limits, like those of test_scenarios.
-exclusive_steps+=(test_upgrade)
+default_steps+=(test_upgrade)
 
 # Keeps only the binary of the release "$1" at the commit "$2", and builds it once.
 install_release() (
@@ -16,14 +14,11 @@ install_release() (
   touch "$root/$commit"
 )
 
-install_releases() {
+test_upgrade() {
+  install_debian_packages postgresql
   install_release 0.6.0 4fb9ce34
   # The last release with format level 1, from which `cluster upgrade` migrates.
   install_release 0.5.0 605acfc2
-}
-
-test_upgrade() {
-  install_debian_packages postgresql
-  install_releases
+  rm -rf "$TEMPORARY_DIRECTORY/target"
   cargo test --locked --workspace --test upgrade -- --ignored
 }

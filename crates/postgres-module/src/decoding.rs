@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 
 use crate::ffi::{self, DecodeRecord, Pointer, RecordBuffer};
 use crate::first_commit::wait_for_walbroker;
+use crate::reads::has_only_slots_before;
 
 const MANAGER_IDS: [usize; 2] = [ffi::RM_XACT_ID, ffi::RM_LOGICALMSG_ID];
 
@@ -33,9 +34,13 @@ unsafe extern "C" fn decode_record<const INDEX: usize>(
         // A standby gets no confirmations, and a gateway sends it only committed WAL.
         if !ffi::RecoveryInProgress() {
             wait_for_walbroker(
-                || ffi::get_confirmed_lsn() >= end_lsn,
+                || match ffi::get_confirmed_lsn() {
+                    // It has committed nothing since its start, and belongs to no database. Reads pass too.
+                    0 => has_only_slots_before(0),
+                    confirmed_lsn => confirmed_lsn >= end_lsn,
+                },
                 c"cannot decode: walbroker has not confirmed the next record within walbroker.first_stream_timeout",
-                c"The slot keeps the record. Decode again once a gateway or `walbroker postgres ingest` streams this server's WAL.",
+                c"The slot keeps the record. Decode again once a gateway or `walbroker postgres ingest` streams this server's WAL. On a former primary, drop the slot walbroker_TIMELINE.",
             );
         }
         if let Some(function) = SERVER_FUNCTIONS.wait()[INDEX] {

@@ -97,7 +97,7 @@ unsafe fn is_start_confirmed() -> bool {
 }
 
 /// Returns false after an error.
-fn has_only_slots_before(postgres_timeline: u32) -> bool {
+pub(crate) fn has_only_slots_before(postgres_timeline: u32) -> bool {
     let is_earlier = |slot: &IngestionSlot| slot.postgres_timeline < postgres_timeline;
     list_slots().is_ok_and(|slots| slots.iter().all(is_earlier))
 }

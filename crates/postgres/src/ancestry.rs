@@ -3,6 +3,9 @@
 //! A new timeline is empty until it is ingested, and a server can leave the lineage before the
 //! timeline that its history names last. Either way, the relevant WAL is in an ancestor.
 
+use std::pin::pin;
+
+use futures::{StreamExt, stream};
 use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
 use walbroker_core::{Lsn, TimelineId};
@@ -22,6 +25,8 @@ const MAX_SEARCH_SEGMENT_COUNT: u64 = 8;
 
 /// How much WAL before the last segment is compared. It delays a failover, and may come from the store.
 const MAX_EARLIER_WAL_BYTES: u64 = 256 << 20;
+const MAX_PREFETCHED_WAL_BYTES: u64 = 64 << 20;
+const MAX_PREFETCHED_SEGMENT_COUNT: u64 = 32;
 
 /// The part of one timeline that a recovery can replay.
 struct Member {
@@ -176,18 +181,28 @@ impl<'a> Ancestry<'a> {
     ) -> Result<(), PostgresError> {
         let (spec, end_lsn) = self.find_shared_end(lsn)?;
         let catalog = self.client.get_catalog_client().get_catalog();
-        let mut end_lsn = spec.segment_size.round_down(end_lsn);
+        let end_lsn = spec.segment_size.round_down(end_lsn);
         let start_lsn = Lsn(end_lsn.0.saturating_sub(MAX_EARLIER_WAL_BYTES))
             .max(spec.start_lsn)
             .max(catalog.get_archive_start_lsn(spec));
-        while end_lsn > start_lsn {
-            let header_lsn = spec.segment_size.round_down(Lsn(end_lsn.0 - 1));
-            let local = match server.read_range(header_lsn..end_lsn).await {
+        let segment_bytes = spec.segment_size.to_bytes();
+        let read_segment = async |index| {
+            let range = Lsn(index * segment_bytes)..Lsn((index + 1) * segment_bytes);
+            let read = self.client.get_reader().read_range(spec.id, range.clone());
+            (range, read.await)
+        };
+        let indexes = start_lsn.0.div_ceil(segment_bytes)..end_lsn.0 / segment_bytes;
+        let read_count =
+            (MAX_PREFETCHED_WAL_BYTES / segment_bytes).clamp(1, MAX_PREFETCHED_SEGMENT_COUNT);
+        let reads = stream::iter(indexes.rev().map(read_segment));
+        let mut segments = pin!(reads.buffered(read_count as usize));
+        while let Some((range, result)) = segments.next().await {
+            let (header_lsn, end_lsn) = (range.start, range.end);
+            let local = match server.read_range(range).await {
                 Err(PostgresError::WalRemoved(_)) => break,
                 result => result?,
             };
-            let reader = self.client.get_reader();
-            let committed = match reader.read_range(spec.id, header_lsn..end_lsn).await {
+            let committed = match result {
                 Ok(committed) => committed,
                 // An expired or damaged segment is no evidence against the server, which does not need it.
                 Err(error) => {
@@ -199,7 +214,6 @@ impl<'a> Ancestry<'a> {
             if let Some(difference_lsn) = divergence.await? {
                 return Err(PostgresError::Diverged(difference_lsn));
             }
-            end_lsn = header_lsn;
         }
         Ok(())
     }

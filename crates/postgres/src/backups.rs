@@ -92,15 +92,15 @@ pub async fn record_backup(
         }
     }
     find_shared_end(&lineage, spec.id, start_lsn)?;
+    let is_from_primary = content.lines().any(|line| line == "BACKUP FROM: primary");
     // A standby writes no record at the end of a backup.
-    let has_record = content.lines().any(|line| line == "BACKUP FROM: primary");
-    let record_end = has_record.then_some((number, BackupEnd::Record(start_lsn)));
+    let record_end = is_from_primary.then_some((number, BackupEnd::Record(start_lsn)));
     if let Some((number, end)) = read_manifest_end(directory)?.or(record_end) {
         let end_timeline = timeline.with_postgres_timeline(number);
         wait_for_backup_end(client, &lineage, end_timeline, end, timeout).await?;
     }
     if RecordedTimelines::read_from(directory)?.is_empty() {
-        verify_checkpoint(client, timeline, directory, timeout).await?;
+        verify_checkpoint(client, timeline, directory, is_from_primary, timeout).await?;
     }
     let hold = client.create_hold(spec.id, &name, lsn).await?;
     require_same_start(spec.id, &hold)?;
@@ -118,6 +118,7 @@ async fn verify_checkpoint(
     client: &Client,
     timeline: TimelineId,
     directory: &Path,
+    is_from_primary: bool,
     timeout: Duration,
 ) -> Result<(), PostgresError> {
     let path = directory.join("global/pg_control");
@@ -138,7 +139,7 @@ async fn verify_checkpoint(
     loop {
         let commit_lsn = client.get_reader().get_commit_lsn(timeline).await?;
         match checkpoint
-            .compare_with_log(client, &spec, commit_lsn)
+            .compare_with_log(client, &spec, commit_lsn, is_from_primary)
             .await?
         {
             Some(true) => return Ok(()),

@@ -18,6 +18,9 @@ const RECORD_DATA_OFFSET: u64 = RECORD_HEADER_BYTES + 2;
 /// The offset of `ThisTimeLineID` in a `CheckPoint`.
 const TIMELINE_OFFSET: usize = 8;
 
+/// `nextXid`, which a standby overwrites with that of each later checkpoint that it replays.
+const NEXT_TRANSACTION_RANGE: Range<usize> = 24..32;
+
 /// The fields from `redo` to `PrevTimeLineID`, from `nextXid` to `oldestMultiDB`, and `time`, which have
 /// these offsets in versions 15 to 18. Padding is not compared.
 const COMPARED_RANGES: [Range<usize>; 3] = [0..16, 24..60, 64..CHECKPOINT_PREFIX_BYTES];
@@ -47,13 +50,15 @@ impl ControlCheckpoint {
         client: &Client,
         spec: &TimelineSpec,
         end_lsn: Lsn,
+        is_from_primary: bool,
     ) -> Result<Option<bool>, PostgresError> {
         let mut reader = RecordReader::new(client, spec, end_lsn);
         let Some(layout) = reader.read_layout(self.lsn).await? else {
             return Ok(None);
         };
+        let is_original = |offset: &_| is_from_primary || !NEXT_TRANSACTION_RANGE.contains(offset);
         // A page header can interrupt a field.
-        for offset in COMPARED_RANGES.into_iter().flatten() {
+        for offset in COMPARED_RANGES.into_iter().flatten().filter(is_original) {
             let lsn = layout.find_record_end(self.lsn, RECORD_DATA_OFFSET + offset as u64);
             match reader.read_field(layout.skip_header(lsn)).await? {
                 Some([byte]) if byte == self.prefix[offset] => {}

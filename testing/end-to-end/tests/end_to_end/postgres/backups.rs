@@ -252,3 +252,21 @@ async fn timeline_is_deleted_right_after_the_removal_of_its_database() {
     let listing = host.cluster.run_json_command(&["postgres", "list"]).await;
     assert_eq!(listing, json!([]));
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn unmarked_backup_of_a_standby_is_recorded_after_a_later_checkpoint() {
+    let mut host = Host::start().await;
+    let primary = host.create_database("shop").await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    wait_for_rows(&mut standby, 0).await;
+    let backup = host.create_backup(&standby, "backup").await;
+    fs::remove_file(backup.data_directory.join("walbroker_timelines")).unwrap();
+    // The replay of a checkpoint during the backup raises `checkPointCopy.nextXid` in this way.
+    let path = backup.data_directory.join("global/pg_control");
+    let mut content = fs::read(&path).unwrap();
+    content[64] = content[64].wrapping_add(1);
+    fs::write(path, content).unwrap();
+    expect_success(build_recording(&host, "monday", &backup), b"").await;
+}

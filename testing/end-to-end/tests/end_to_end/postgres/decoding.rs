@@ -68,3 +68,21 @@ async fn logical_decoding_on_a_primary_returns_no_unconfirmed_message() {
     let error = primary.run_query(sql).await.unwrap_err();
     assert!(error.to_string().contains("cannot decode"), "{error}");
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn restarted_primary_decodes_without_walbroker_once_its_slot_is_dropped() {
+    let mut fixture = create_slot_and_stop_ingest().await;
+    fixture.restart_ingest();
+    fixture.insert_rows(1).await;
+    fixture.ingest.kill_process().unwrap();
+    let primary = &mut fixture.primary;
+    restart_with_settings(primary, "walbroker.first_stream_timeout = 1").await;
+    let sql = "SELECT data FROM pg_logical_slot_get_changes('changes', NULL, NULL)";
+    let error = primary.run_query(sql).await.unwrap_err();
+    assert!(error.to_string().contains("cannot "), "{error}");
+
+    drop_slot(primary, &format!("walbroker_{}", fixture.spec.id)).await;
+    let changes = primary.run_query(sql).await.unwrap();
+    assert_eq!(changes.matches("INSERT").count(), 1, "{changes}");
+}
