@@ -337,7 +337,10 @@ async fn probe_store(
         .map(async |peer| Some((peer, store.read_probe_nonce(peer).await.ok()??)));
     let (write, nonces) = tokio::join!(store.probe_checkpoints(shared.node), join_all(reads));
     let has_written_run = match run_shard {
-        Some(shard) if write.is_ok() => store.probe_runs(shard, shared.node).await.is_ok(),
+        Some(shard) if write.is_ok() => {
+            let budget = &shared.transfer_budget;
+            budget.probe_runs(store, shard, shared.node).await.is_ok()
+        }
         _ => false,
     };
     if has_written_run {

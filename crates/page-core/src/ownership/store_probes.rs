@@ -96,3 +96,39 @@ impl StoreProbes {
         self.write_counts.get(&peer) >= Some(&TAKEOVER_WRITE_COUNT)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use walbroker_core::Instant;
+
+    use super::*;
+    use crate::ProbeReply;
+    use crate::shards::{WriteOutcome, WriteProgress};
+
+    #[test]
+    fn known_issue_server_whose_writes_hang_is_replaced_only_after_about_20_s() {
+        let (mut progress, mut probes) = (WriteProgress::default(), StoreProbes::default());
+        progress.record_outcome(Instant::ZERO, WriteOutcome::RunFailure);
+        let takeover_seconds = (1..60).find(|&seconds| {
+            let duration = Duration::from_secs(seconds);
+            let status = progress.get_status(Instant::ZERO + duration, duration);
+            let reply = ProbeReply {
+                has_store_failure: status.is_failing,
+                ..ProbeReply::default()
+            };
+            probes.handle_round(&ProbeRound {
+                replies: [(NodeId(1), reply)].into(),
+                store_probe: Some(StoreProbe {
+                    is_writable: true,
+                    has_written_run: true,
+                    ..StoreProbe::default()
+                }),
+                ..ProbeRound::default()
+            });
+            probes.has_peer_failure(NodeId(1))
+        });
+        assert_eq!(takeover_seconds, Some(19));
+    }
+}

@@ -74,7 +74,7 @@ pub struct TransferBudget {
     /// The narrowest first.
     semaphores: Vec<Arc<Semaphore>>,
     capacity: usize,
-    window: Arc<TransferWindow>,
+    pub(super) window: Arc<TransferWindow>,
     buffers: Arc<PartBuffers>,
 }
 

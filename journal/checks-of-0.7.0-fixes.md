@@ -1,0 +1,49 @@
+# Checks of the first fixes for 0.7.0
+
+## Cases on real processes
+
+All ran once on a release build of `aabbd10c`, up to 20 at a time, on a machine that was also compiling. These are first results.
+
+| Cases | Pass | Others |
+|---|---|---|
+| Lost data | 31 of 32 | `timeline delete` now refuses one's set-up. It passes after `postgres remove`. |
+| Wrong answers and security | 26 of 26 | |
+| Limits | 10 of 15, with all seven of the page servers | Known issues |
+| Hangs and other promises | 16 of 36 | 18 are known issues. The rejoin passes with its newly documented flag, and Patroni's case without its wait for a streaming standby. |
+| Bugs of earlier releases | 196 of 205 | Below |
+
+| Earlier case | Result |
+|---|---|
+| Four | Known issues, which also fail on 0.6.0 |
+| `checkpoint-on-slow-link` | A regression, [fixed](bug-run-probe-fills-slow-link.md) |
+| `store-hang-delays-replacement` | A regression, [open](bug-hung-page-server-replaced-late.md) |
+| `gap-bypasses-rate-limit` | Its hand-written client rejects the request for backfill that a replica now sends. It passes once it ignores that. |
+| `previous-release-accepts-upgraded-disk` | `cluster upgrade` now refuses its broker of 0.5.0. |
+| `closed-loop-writer` | It misses its speed target, as it often did before. |
+
+## Model testers
+
+Three tested 0.6.0 for 35 to 45 minutes each, and found 23 bugs: five in the core, eight in the clients and PostgreSQL, and ten in the operator's tools. No history check found a wrong byte.
+
+Five more read the fixes and tried to break them. They found eleven regressions and two older bugs. All are fixed but two: [the reads of a demoted primary](../docs/known-issues.md), and offloads without a link.
+No tester has tried the last four fixes: the three [of the comparisons](bug-regressions-of-wal-comparisons.md), and the test object on a slow link.
+
+They judged these changed tests weaker:
+
+| Test | What followed |
+|---|---|
+| A simulation of denied segments lost its hibernation. | A hibernating variant was added, and passes. |
+| Three tests no longer expect a lone node to confirm its upload. | That is a known issue, and the price of silence confirming nothing. |
+| A rollback in place follows a restart, which excludes a deletion in flight. | That race loses bytes. It has its own test, as a known issue. |
+
+The test of the address space limit shows only that a node accepts too low a limit, not that it aborts.
+
+## Leads that nobody has reproduced twice
+
+- After `store adopt` beside one dead node of three, no page was served for over a minute, also on 0.6.0.
+- With store requests of 600 ms, a shard's runs peaked at 17, against 11 on 0.6.0 and a documented 15. On a nearly full link one shard had 94, and rising.
+- On two cores, one history missed many time limits, and a node was not verified after 120 s.
+- `EXPLAIN` of a statement with `nextval` waits for the quorum. `pg_prepared_xacts` may show a `PREPARE TRANSACTION` that still waits.
+- `init --branch` reads all WAL after a recorded backup of a standby, and cannot tell whether that backup spans the target.
+- The Node client throws if its certificate files are absent at the moment of a move.
+- Healthy upload retries may queue behind hanging keys after an outage.
