@@ -36,7 +36,8 @@ They judged these changed tests weaker:
 | Three tests no longer expect a lone node to confirm its upload. | That is a known issue, and the price of silence confirming nothing. |
 | A rollback in place follows a restart, which excludes a deletion in flight. | That race loses bytes. It has its own test, as a known issue. |
 
-The test of the address space limit shows only that a node accepts too low a limit, not that it aborts.
+A new Python test expected a branch in the year 2000 to be refused. A later fix made that answer exact for a replica that was sampled while empty, so the test now accepts a fork or a refusal, both at LSN 0.
+No other tester has checked that change. The test of the address space limit shows only that a node accepts too low a limit, not that it aborts.
 
 ## Leads that nobody has reproduced twice
 

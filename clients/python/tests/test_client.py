@@ -71,11 +71,15 @@ def wait_for_exact_time(client, timeline, lsn):
     pytest.fail(f"no time has the exact LSN {lsn}: {answer}")
 
 
-def test_branch_at_an_inexact_time_is_refused_with_its_lsn(client, timeline):
+def test_branch_before_every_sample_has_no_byte_or_is_refused_with_that_lsn(client, timeline):
     client.open_writer(timeline).append(b"record")
-    with pytest.raises(GatewayError, match="no exact LSN") as error:
-        client.create_branch(timeline, time=datetime(2000, 1, 1, tzinfo=UTC))
-    assert error.value.lsn == 0
+    # The answer is exact only if a sample has found the replicas empty.
+    try:
+        lsn = client.create_branch(timeline, time=datetime(2000, 1, 1, tzinfo=UTC)).fork_lsn
+    except GatewayError as error:
+        assert "no exact LSN" in str(error)
+        lsn = error.lsn
+    assert lsn == 0
 
 
 def test_branch_inherits_the_log_below_its_fork(client, timeline):

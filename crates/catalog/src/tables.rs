@@ -112,7 +112,7 @@ define_tables! {
     node_versions: NodeId => CatalogVersion = 6 as Fleet,
     /// Likewise for a shard's owner.
     shard_versions: ShardId => CatalogVersion = 7 as Fleet,
-    /// Each hold conflicts by itself: see [`super::holds::HoldHistory`].
+    /// Each hold conflicts by itself: see `holds::HoldHistory`.
     holds: TimelineId => HoldSet = 8 as Derived,
     /// The first LSN that has not expired, if any has.
     archive_starts: TimelineId => Lsn = 9 as Derived,
