@@ -2,10 +2,12 @@
 
 mod fair_queue;
 mod memory;
+mod slack;
 mod tenant_usage;
 mod token_bucket;
 
 pub use self::fair_queue::{FairQueue, QueuePosition};
 pub use self::memory::{Account, MemoryBudget, MemoryOwner, Reservation};
+pub use self::slack::SlackLimiter;
 pub use self::tenant_usage::TenantUsage;
 pub use self::token_bucket::TokenBucket;
