@@ -176,6 +176,7 @@ impl Prober {
         shared
             .has_store_failure
             .store(self.monitor.has_store_failure(), Ordering::Relaxed);
+        (shared.has_stalled_probe).store(self.monitor.has_stalled_probe(), Ordering::Relaxed);
         (shared.has_slow_peer).store(self.monitor.has_slow_peer(), Ordering::Relaxed);
         if self.store_probe.is_none()
             && let Some(peers) = self.monitor.plan_store_probe()
@@ -312,6 +313,7 @@ async fn probe_peer(
         lags: lags.map(|(shard, lag)| (ShardId(shard), lag)).collect(),
         accepts_shards: response.accepts_shards,
         has_store_failure: response.has_store_failure,
+        has_stalled_probe: response.has_stalled_probe,
         has_slow_checkpoint: response.has_slow_checkpoint,
         exit_timeout: (response.exit_timeout_ms).map(|millis| Duration::from_millis(millis.into())),
         reachable_peers: response.reachable_peers.into_iter().map(NodeId).collect(),

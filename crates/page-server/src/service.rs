@@ -442,6 +442,7 @@ impl Pages for PageService {
             node: self.shared.node.0,
             accepts_shards: self.shared.accepts_shards(),
             has_store_failure: self.shared.has_store_failure.load(Ordering::Relaxed),
+            has_stalled_probe: self.shared.has_stalled_probe.load(Ordering::Relaxed),
             has_slow_checkpoint: self.shared.has_slow_checkpoint.load(Ordering::Relaxed),
             exit_timeout_ms: (self.shared.get_exit_timeout()).map(|time| time.as_millis() as u32),
             reachable_peers: reachable_peers.iter().map(|peer| peer.0).collect(),

@@ -49,6 +49,8 @@ pub(crate) struct Shared {
     pub(crate) has_store_error: AtomicBool,
     /// See [`walbroker_page_core::PeerMonitor::has_store_failure`].
     pub(crate) has_store_failure: AtomicBool,
+    /// See [`walbroker_page_core::PeerMonitor::has_stalled_probe`].
+    pub(crate) has_stalled_probe: AtomicBool,
     /// See [`walbroker_page_core::ProbeReply::has_slow_checkpoint`].
     pub(crate) has_slow_checkpoint: AtomicBool,
     /// See [`walbroker_page_core::PeerMonitor::has_slow_peer`].
@@ -102,6 +104,7 @@ impl Shared {
             is_isolated: AtomicBool::new(false),
             has_store_error: AtomicBool::new(false),
             has_store_failure: AtomicBool::new(false),
+            has_stalled_probe: AtomicBool::new(false),
             has_slow_checkpoint: AtomicBool::new(false),
             has_slow_peer: AtomicBool::new(false),
             write_outcomes: Mutex::default(),

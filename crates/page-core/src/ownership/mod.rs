@@ -107,6 +107,8 @@ pub struct ProbeReply {
     pub accepts_shards: bool,
     /// See [`PeerMonitor::has_store_failure`].
     pub has_store_failure: bool,
+    /// See [`PeerMonitor::has_stalled_probe`].
+    pub has_stalled_probe: bool,
     /// See [`crate::is_checkpoint_slow`].
     pub has_slow_checkpoint: bool,
     /// After SIGTERM, what remains of [`EXIT_PERMIT_TIMEOUT`].
@@ -233,6 +235,11 @@ impl PeerMonitor {
     /// Returns whether this server's store probes or checkpoints keep failing, so that it accepts no shards.
     pub fn has_store_failure(&self) -> bool {
         self.store_probes.has_own_failure()
+    }
+
+    /// Returns whether checkpoints wait, and neither they nor a store probe have succeeded for two rounds.
+    pub fn has_stalled_probe(&self) -> bool {
+        self.store_probes.has_stalled_probe()
     }
 
     /// Returns whether a peer has recently had a slow checkpoint.

@@ -68,6 +68,7 @@ impl Process {
                 && !self.checkpoints.is_stalled
                 && !self.monitor.has_store_failure(),
             has_store_failure: self.monitor.has_store_failure(),
+            has_stalled_probe: self.monitor.has_stalled_probe(),
             has_slow_checkpoint: false,
             exit_timeout: (self.termination_step)
                 .and_then(|start| step.checked_sub(start))

@@ -7,10 +7,13 @@ use std::collections::BTreeMap;
 
 use walbroker_core::NodeId;
 
-use super::ProbeRound;
+use super::{ProbeReply, ProbeRound};
 
 /// The consecutive failed writes after which a server tells its peers.
 const FAILURE_COUNT: u32 = 2;
+
+/// The rounds without any successful write after which a server tells its peers. The first starts a probe.
+const STALL_ROUND_COUNT: u32 = 2;
 
 /// The successful writes after which a server takes the shards of a peer that still cannot write.
 /// When an outage for all servers ends, each notices it within one store timeout and two rounds.
@@ -33,6 +36,11 @@ pub(super) struct StoreProbes {
     /// For each peer that cannot write, the consecutive writes that have succeeded here meanwhile,
     /// and since this server's checkpoints last failed. The first of them has included a run.
     write_counts: BTreeMap<NodeId, u32>,
+    /// The consecutive rounds in which checkpoints have waited, and neither they nor a probe have succeeded.
+    stall_round_count: u32,
+    /// Like `write_counts`, for each peer whose probe hangs. It starts before that peer's requests time out,
+    /// and needs no run, because the peer cannot even write a probe.
+    stall_write_counts: BTreeMap<NodeId, u32>,
     peer_nonces: BTreeMap<NodeId, u64>,
 }
 
@@ -42,14 +50,20 @@ impl StoreProbes {
         let writes = round.writes;
         self.is_checkpoint_failing = writes.is_failing;
         let may_share_failure = writes.is_failing || writes.needs_run_probe;
-        self.write_counts = (round.replies.iter())
-            .filter(|(_, reply)| reply.has_store_failure)
-            .map(|(&peer, _)| (peer, self.write_counts.get(&peer).copied().unwrap_or(0)))
-            .collect();
-        if may_share_failure {
-            // The peer may have the same failure, and needs all of these rounds to notice its end.
-            self.write_counts.values_mut().for_each(|count| *count = 0);
-        }
+        let has_written_probe = (round.store_probe.as_ref()).is_some_and(|probe| probe.is_writable);
+        self.stall_round_count = count_if(
+            writes.is_stalled && !has_written_probe,
+            self.stall_round_count,
+        );
+        // The peer may have the same failure, and needs all of these rounds to notice its end.
+        self.write_counts = carry_counts(&self.write_counts, round, may_share_failure, |reply| {
+            reply.has_store_failure
+        });
+        let may_share_stall = may_share_failure || self.has_stalled_probe();
+        self.stall_write_counts =
+            carry_counts(&self.stall_write_counts, round, may_share_stall, |reply| {
+                reply.has_stalled_probe
+            });
         if writes.has_recent_success {
             // The probe's own key may be the only slow one.
             self.failure_count = 0;
@@ -57,14 +71,13 @@ impl StoreProbes {
         let Some(probe) = &round.store_probe else {
             return Vec::new();
         };
-        let count_if = |condition, count: u32| match condition {
-            true => count.saturating_add(1),
-            false => 0,
-        };
         self.failure_count = count_if(!probe.is_writable, self.failure_count);
         for count in self.write_counts.values_mut() {
             let can_write_runs = (*count > 0 || probe.has_written_run) && !may_share_failure;
             *count = count_if(probe.is_writable && can_write_runs, *count);
+        }
+        for count in self.stall_write_counts.values_mut() {
+            *count = count_if(probe.is_writable && !may_share_failure, *count);
         }
         (probe.peer_nonces.iter())
             .filter(|&(&peer, &nonce)| self.peer_nonces.insert(peer, nonce) != Some(nonce))
@@ -72,9 +85,16 @@ impl StoreProbes {
             .collect()
     }
 
-    /// Returns whether the last write failed here, or a peer reports failures.
+    /// Returns whether writes fail or stall, here or at a peer.
     pub(super) fn is_failure_suspected(&self) -> bool {
-        self.failure_count > 0 || !self.write_counts.is_empty()
+        self.failure_count > 0
+            || self.stall_round_count > 0
+            || !self.write_counts.is_empty()
+            || !self.stall_write_counts.is_empty()
+    }
+
+    pub(super) fn has_stalled_probe(&self) -> bool {
+        self.stall_round_count >= STALL_ROUND_COUNT
     }
 
     /// Returns a peer that cannot write, unless this server knows whether it could write that peer's runs.
@@ -93,8 +113,32 @@ impl StoreProbes {
 
     /// Returns whether `peer` cannot write although this server can.
     pub(super) fn has_peer_failure(&self, peer: NodeId) -> bool {
-        self.write_counts.get(&peer) >= Some(&TAKEOVER_WRITE_COUNT)
+        // A stall alone is no failure: the peer must report one too.
+        self.write_counts.get(&peer).is_some_and(|count| {
+            count.max(self.stall_write_counts.get(&peer).unwrap_or(&0)) >= &TAKEOVER_WRITE_COUNT
+        })
     }
+}
+
+fn count_if(condition: bool, count: u32) -> u32 {
+    match condition {
+        true => count.saturating_add(1),
+        false => 0,
+    }
+}
+
+/// Returns a count for each peer whose reply in `round` `is_selected`: that of `counts`, or 0 with `must_reset`.
+fn carry_counts(
+    counts: &BTreeMap<NodeId, u32>,
+    round: &ProbeRound,
+    must_reset: bool,
+    is_selected: fn(&ProbeReply) -> bool,
+) -> BTreeMap<NodeId, u32> {
+    let get_count = |peer| counts.get(peer).copied().filter(|_| !must_reset);
+    (round.replies.iter())
+        .filter(|(_, reply)| is_selected(reply))
+        .map(|(peer, _)| (*peer, get_count(peer).unwrap_or(0)))
+        .collect()
 }
 
 #[cfg(test)]
@@ -104,31 +148,102 @@ mod tests {
     use walbroker_core::Instant;
 
     use super::*;
-    use crate::ProbeReply;
     use crate::shards::{WriteOutcome, WriteProgress};
 
-    #[test]
-    fn known_issue_server_whose_writes_hang_is_replaced_only_after_about_20_s() {
-        let (mut progress, mut probes) = (WriteProgress::default(), StoreProbes::default());
-        progress.record_outcome(Instant::ZERO, WriteOutcome::RunFailure);
-        let takeover_seconds = (1..60).find(|&seconds| {
-            let duration = Duration::from_secs(seconds);
-            let status = progress.get_status(Instant::ZERO + duration, duration);
-            let reply = ProbeReply {
-                has_store_failure: status.is_failing,
+    const TIMEOUT_SECONDS: u64 = 5;
+
+    /// A server with a checkpoint that is pending from second 0 until a write succeeds.
+    #[derive(Default)]
+    struct Server {
+        /// A request that starts before this second times out.
+        hang_end_second: u64,
+        /// Whether only its runs hang.
+        can_write_probes: bool,
+        is_idle: bool,
+        progress: WriteProgress,
+        probes: StoreProbes,
+        probe_start_second: Option<u64>,
+    }
+
+    impl Server {
+        fn build_reply(&self) -> ProbeReply {
+            ProbeReply {
+                has_store_failure: self.probes.has_own_failure(),
+                has_stalled_probe: self.probes.has_stalled_probe(),
                 ..ProbeReply::default()
-            };
-            probes.handle_round(&ProbeRound {
-                replies: [(NodeId(1), reply)].into(),
-                store_probe: Some(StoreProbe {
-                    is_writable: true,
-                    has_written_run: true,
+            }
+        }
+
+        fn run_round(&mut self, second: u64, peer_reply: ProbeReply) {
+            let now = Instant::ZERO + Duration::from_secs(second);
+            if !self.is_idle && second > self.hang_end_second.next_multiple_of(TIMEOUT_SECONDS) {
+                self.progress.record_outcome(now, WriteOutcome::Success);
+            } else if !self.is_idle && second.is_multiple_of(TIMEOUT_SECONDS) {
+                self.progress.record_outcome(now, WriteOutcome::RunFailure);
+            }
+            let store_probe = self.probe_start_second.and_then(|start_second| {
+                let has_written_run = start_second >= self.hang_end_second;
+                let is_writable = has_written_run || self.can_write_probes;
+                (is_writable || second >= start_second + TIMEOUT_SECONDS).then(|| StoreProbe {
+                    is_writable,
+                    has_written_run,
                     ..StoreProbe::default()
-                }),
+                })
+            });
+            self.probe_start_second.take_if(|_| store_probe.is_some());
+            let pending_duration = Duration::from_secs(second * u64::from(!self.is_idle));
+            self.probes.handle_round(&ProbeRound {
+                replies: [(NodeId(1), peer_reply)].into(),
+                writes: self.progress.get_status(now, pending_duration),
+                store_probe,
                 ..ProbeRound::default()
             });
-            probes.has_peer_failure(NodeId(1))
-        });
-        assert_eq!(takeover_seconds, Some(19));
+            if self.probes.is_failure_suspected() {
+                self.probe_start_second.get_or_insert(second);
+            }
+        }
+    }
+
+    /// Returns the second in which `peer` replaces `server`.
+    fn find_takeover_second(mut server: Server, mut peer: Server) -> Option<u64> {
+        (1..120).find(|&second| {
+            server.run_round(second, peer.build_reply());
+            peer.run_round(second, server.build_reply());
+            peer.probes.has_peer_failure(NodeId(1))
+        })
+    }
+
+    #[test]
+    fn server_whose_requests_hang_is_replaced_10_s_after_its_probe_stalls() {
+        for is_idle in [false, true] {
+            let server = Server {
+                hang_end_second: 1000,
+                ..Server::default()
+            };
+            let peer = Server {
+                is_idle,
+                ..Server::default()
+            };
+            assert_eq!(find_takeover_second(server, peer), Some(12));
+        }
+    }
+
+    #[test]
+    fn common_hang_of_any_duration_replaces_no_server() {
+        for hang_end_second in 1..60 {
+            for (is_idle, can_write_probes) in [(false, false), (true, false), (true, true)] {
+                let [server, peer] = [false, is_idle].map(|is_idle| Server {
+                    hang_end_second,
+                    can_write_probes,
+                    is_idle,
+                    ..Server::default()
+                });
+                assert_eq!(
+                    find_takeover_second(server, peer),
+                    None,
+                    "hang_end_second {hang_end_second}, is_idle {is_idle}, can_write_probes {can_write_probes}"
+                );
+            }
+        }
     }
 }

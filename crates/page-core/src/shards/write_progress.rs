@@ -32,6 +32,8 @@ pub enum WriteOutcome {
 pub struct WriteStatus {
     /// Whether a part or a manifest was stored in the last two probe rounds.
     pub has_recent_success: bool,
+    /// Whether a checkpoint is pending, and no write has succeeded for a probe round.
+    pub is_stalled: bool,
     /// Whether runs fail while nothing else is written, so that the fault may be one of their keys alone.
     pub needs_run_probe: bool,
     /// Whether writes fail and none has succeeded for 10 s, or all claims keep failing. A store probe can
@@ -71,6 +73,7 @@ impl WriteProgress {
         };
         WriteStatus {
             has_recent_success: now < self.success_time + 2 * PROBE_INTERVAL,
+            is_stalled: stall_duration >= PROBE_INTERVAL,
             needs_run_probe: self.last_outcome == WriteOutcome::RunFailure
                 && failure_duration >= RUN_PROBE_DELAY,
             is_failing: failure_duration >= OUTAGE_DURATION,
