@@ -238,7 +238,8 @@ impl Injector<'_> {
             }
             _ => {
                 if fleet.upgrade_on_restart {
-                    self.fleet.get_node_mut(process).launcher = build_launcher(fleet, &binary);
+                    let mut node = self.fleet.get_node_mut(process);
+                    node.launcher = build_launcher(fleet, node.name, &binary);
                 }
                 self.fleet.get_node_mut(process).start_process()
             }

@@ -118,7 +118,8 @@ impl LocalFleet {
         .await?;
         for node in cluster.iter_nodes_mut() {
             node.store = get_store_settings(&node.name.to_string());
-            node.launcher = build_launcher(fleet, node_binary.as_deref().unwrap_or(binary));
+            node.launcher =
+                build_launcher(fleet, node.name, node_binary.as_deref().unwrap_or(binary));
             if let NodeName::PageServer(_) = node.name {
                 let path = evidence_directory.join(format!("{}.applied", node.name));
                 node.arguments.extend(["--applied-log".into(), path.into()]);
@@ -247,8 +248,13 @@ impl LocalFleet {
 pub(super) const LOW_PRIORITY_WRAPPER: [&str; 2] = ["nice", "--adjustment=10"];
 
 /// Returns the program and arguments that run `binary` as a node of `fleet`.
-pub(super) fn build_launcher(fleet: &Fleet, binary: &Path) -> Vec<OsString> {
-    let wrapper = (fleet.node_cpus.iter()).flat_map(|cpus| ["taskset", "--cpu-list", cpus]);
+pub(super) fn build_launcher(fleet: &Fleet, name: NodeName, binary: &Path) -> Vec<OsString> {
+    let page_server_cpus =
+        (fleet.page_server_cpus.as_ref()).filter(|_| matches!(name, NodeName::PageServer(_)));
+    let cpus = page_server_cpus.or(fleet.node_cpus.as_ref());
+    let wrapper = cpus
+        .into_iter()
+        .flat_map(|cpus| ["taskset", "--cpu-list", cpus]);
     let wrapper = LOW_PRIORITY_WRAPPER.into_iter().chain(wrapper);
     wrapper.map(OsString::from).chain([binary.into()]).collect()
 }

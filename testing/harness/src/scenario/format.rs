@@ -134,6 +134,8 @@ pub struct Fleet {
     pub writers_without_store: Vec<u32>,
     /// The CPUs to which `taskset` confines the nodes, so that the writers can overload them.
     pub node_cpus: Option<String>,
+    /// Replaces `node_cpus` for the page servers.
+    pub page_server_cpus: Option<String>,
     /// Further keys of the log nodes' configuration file.
     pub log_node_settings: toml::Table,
     pub page_server_settings: toml::Table,
@@ -161,6 +163,7 @@ impl Default for Fleet {
             writer_binary: None,
             writers_without_store: Vec::new(),
             node_cpus: None,
+            page_server_cpus: None,
             log_node_settings: toml::Table::new(),
             page_server_settings: toml::Table::new(),
             broker_settings: toml::Table::new(),
