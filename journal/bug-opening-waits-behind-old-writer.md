@@ -6,6 +6,14 @@
 
 **Cause.** `select_step` lets an `Open` wait until every earlier append has committed. Those commits count as progress, so the gateway never answers `unavailable`.
 
-**Open.** No fix has been tried. An `Open` could start its election at once, but a conditional one that fails must not disturb the writer.
+**Fix.** `Open` requests have their own queue, and wait only for an election in progress. The old writer's appends then get `fenced`, or resume if the opening fails or is
+cancelled. The tester's successor now appends within a second.
 
-**Test.** `known_issue_opening_waits_while_the_old_writer_commits_its_backlog`. It fails without the backlog.
+The libraries first send `previous_term = 0`, which is meant to fail. An election for it would discard the old writer's buffer, and a standby that polls would do so
+each time. A gateway whose opening has a higher writer term therefore answers `fenced` itself, which also saves one election for each opening.
+
+**Cost.** An append that is in flight when a successor opens now fails with `fenced`, where it used to commit first. It always could at another gateway.
+The term that such a `fenced` names can be below the latest, which costs the caller one more attempt.
+
+**Tests.** `successor_overtakes_submitted_and_waiting_appends_and_fences_them`, which replaces a test of the old order, `opening_after_an_earlier_term_fails_without_interrupting_the_writer`,
+`appends_resume_after_a_failed_or_cancelled_opening` and `cancelled_append_ends_its_resumption_and_no_opening`.

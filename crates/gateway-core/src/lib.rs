@@ -104,6 +104,9 @@ pub trait Driver {
     /// Returns whether nobody will receive the result.
     fn is_cancelled(&self, waiter: &Self::Waiter) -> bool;
 
+    /// Identifies the call of `waiter`. The appends of one call never overtake each other.
+    fn get_call_id(&self, waiter: &Self::Waiter) -> usize;
+
     /// Called exactly once for each request that was not cancelled.
     fn send_result(
         &mut self,
@@ -113,7 +116,8 @@ pub trait Driver {
     );
 }
 
-/// Executes the requests of each timeline in order of arrival.
+/// Executes the appends of each timeline in order of arrival. An `Open` overtakes them, and a new append
+/// overtakes the slow comparisons of other calls.
 ///
 /// After any inputs, and once it has passed on all of the writer's events, the caller runs
 /// [`Self::advance_timelines`]. It calls [`Self::handle_tick`] a few times a second.
@@ -216,6 +220,7 @@ impl<W> Sequencer<W> {
             .len()
             .saturating_sub(self.settings.max_timeline_count);
         for (&timeline, queue) in &mut self.timelines {
+            queue.mark_read_slow();
             let duration = now - queue.progress_time;
             if queue.has_requests() {
                 if duration >= self.settings.timeout {

@@ -14,8 +14,8 @@ const SETTINGS: SequencerSettings = SequencerSettings {
     idle_timeout: Duration::from_secs(60),
     max_timeline_count: 1,
 };
-const FIXED_MESSAGE: &str =
-    "known issue no longer shows; remove it from docs/known-issues.md and invert this test";
+/// Requests with consecutive ids belong to one call, in groups of this size.
+const IDS_PER_CALL: u32 = 1000;
 const RESUME: Action = Action::Open(Delegation::Resume(TERM));
 
 #[derive(Debug, PartialEq)]
@@ -66,6 +66,10 @@ impl Driver for MockDriver {
     fn is_cancelled(&self, id: &u32) -> bool {
         self.waiter_addresses.borrow_mut().insert(id);
         self.cancelled_ids.contains(id)
+    }
+
+    fn get_call_id(&self, id: &u32) -> usize {
+        (id / IDS_PER_CALL) as usize
     }
 
     fn send_result(&mut self, _: TimelineId, id: u32, result: Result<Reply, Rejection<()>>) {
@@ -131,6 +135,10 @@ impl Fixture {
     fn append_data(&mut self, id: u32, lsn: u64, data: &'static str) -> Vec<Action> {
         let (term, lsn, data) = (TERM, Lsn(lsn), data.into());
         self.submit_request(id, Request::Append { term, lsn, data })
+    }
+
+    fn request_opening(&mut self, id: u32, previous_term: Option<Term>) -> Vec<Action> {
+        self.submit_request(id, Request::Open { previous_term })
     }
 
     fn handle_event(&mut self, event: WriterEvent) -> Vec<Action> {
@@ -275,26 +283,77 @@ fn cancelled_or_absent_requests_start_no_election() {
 }
 
 #[test]
-fn successor_waits_for_submitted_appends_and_fences_later_ones() {
+fn successor_overtakes_submitted_and_waiting_appends_and_fences_them() {
+    for (previous_term, delegation) in [
+        (None, Delegation::Open),
+        (Some(TERM), Delegation::OpenAfter(TERM)),
+    ] {
+        let mut fixture = Fixture::open();
+        fixture.append_data(1, 0, "abc");
+        fixture.driver.is_full = true;
+        fixture.append_data(2, 3, "d");
+        assert_eq!(
+            fixture.request_opening(3, previous_term),
+            [Action::Close, Action::Open(delegation)]
+        );
+        assert_eq!(fixture.append_data(4, 4, "e"), []);
+        let (term, end_lsn) = (Term(6), Lsn(3));
+        let mut expected = vec![Action::Result(3, Ok(Reply::Opened { term, end_lsn }))];
+        let rejection = Rejection::Writer(WriterError::Fenced { term });
+        expected.extend([1, 2, 4].map(|id| Action::Result(id, Err(rejection.clone()))));
+        assert_eq!(fixture.finish_election(term, 3), expected);
+    }
+}
+
+#[test]
+fn opening_after_an_earlier_term_fails_without_interrupting_the_writer() {
     let mut fixture = Fixture::open();
     fixture.append_data(1, 0, "abc");
-    let previous_term = Some(TERM);
+    let rejection = Rejection::Writer(WriterError::Fenced { term: TERM });
     assert_eq!(
-        fixture.submit_request(2, Request::Open { previous_term }),
-        []
+        fixture.request_opening(2, Some(Term(0))),
+        [Action::Result(2, Err(rejection))]
     );
-    assert_eq!(fixture.append_data(3, 3, "d"), []);
-    let election = Action::Open(Delegation::OpenAfter(TERM));
+    assert_eq!(fixture.commit_log(3), [build_commit(1)]);
+}
+
+#[test]
+fn appends_resume_after_a_failed_or_cancelled_opening() {
+    for is_cancelled in [false, true] {
+        let (mut fixture, term) = (Fixture::open(), Term(u32::MAX.into()));
+        fixture.append_data(1, 0, "abc");
+        fixture.request_opening(2, Some(term));
+        if is_cancelled {
+            fixture.driver.cancelled_ids.push(2);
+            assert_eq!(
+                fixture.advance_time(Duration::ZERO),
+                [Action::Close, RESUME]
+            );
+        } else {
+            let error = WriterError::UnknownTerm { term };
+            let failure = Action::Result(2, Err(Rejection::Writer(error.clone())));
+            assert_eq!(
+                fixture.handle_event(WriterEvent::Failed(error)),
+                [failure, Action::Close, RESUME]
+            );
+        }
+        assert_eq!(fixture.finish_election(Term(7), 2), [Action::Read(0..2)]);
+        assert_eq!(fixture.finish_read(0, "ab"), [Action::Append("c".into())]);
+        assert_eq!(fixture.commit_log(3), [build_commit(1)]);
+    }
+}
+
+#[test]
+fn cancelled_append_ends_its_resumption_and_no_opening() {
+    let mut fixture = Fixture::new();
+    fixture.append_data(1, 0, "a");
+    fixture.append_data(2, 1, "b");
+    assert_eq!(fixture.request_opening(3, None), []);
+    fixture.driver.cancelled_ids = vec![1, 2];
     assert_eq!(
-        fixture.commit_log(3),
-        [build_commit(1), Action::Close, election]
+        fixture.advance_time(Duration::ZERO),
+        [Action::Close, Action::Open(Delegation::Open)]
     );
-    let (term, end_lsn) = (Term(6), Lsn(3));
-    let expected = [
-        Action::Result(2, Ok(Reply::Opened { term, end_lsn })),
-        Action::Result(3, Err(Rejection::Writer(WriterError::Fenced { term }))),
-    ];
-    assert_eq!(fixture.finish_election(term, 3), expected);
 }
 
 #[test]
@@ -374,24 +433,6 @@ fn cancelled_request_moves_no_later_one() {
     assert_eq!(address_count, WAITING_COUNT as usize);
 }
 
-#[test]
-fn known_issue_opening_waits_while_the_old_writer_commits_its_backlog() {
-    let mut fixture = Fixture::open();
-    for index in 0..10 {
-        fixture.append_data(index + 1, index.into(), "a");
-    }
-    let previous_term = None;
-    let actions = fixture.submit_request(11, Request::Open { previous_term });
-    assert_eq!(actions, [], "{FIXED_MESSAGE}");
-    for id in 1..10 {
-        let mut actions = fixture.advance_time(SETTINGS.timeout / 2);
-        actions.extend(fixture.commit_log(id.into()));
-        assert_eq!(actions, [build_commit(id)], "{FIXED_MESSAGE}");
-    }
-    let election = Action::Open(Delegation::Open);
-    assert!(fixture.commit_log(10).contains(&election));
-}
-
 /// Returns the actions once the comparison of request 2 has failed, while the new append 3 waits.
 fn fail_comparison(rejection: Rejection<()>) -> Vec<Action> {
     let mut fixture = Fixture::open();
@@ -399,6 +440,7 @@ fn fail_comparison(rejection: Rejection<()>) -> Vec<Action> {
     fixture.commit_log(3);
     assert_eq!(fixture.append_data(2, 0, "abc"), [Action::Read(0..3)]);
     assert_eq!(fixture.append_data(3, 3, "d"), []);
+    assert_eq!(fixture.advance_time(Duration::ZERO), []);
     fixture.handle_read(0, Err(rejection))
 }
 
@@ -413,10 +455,61 @@ fn repetition_of_expired_bytes_fails_alone() {
 }
 
 #[test]
-fn known_issue_failed_comparison_fails_the_other_appends_of_its_timeline() {
-    let actions = fail_comparison(Rejection::Driver(()));
-    let failure = Action::Result(3, Err(Rejection::Driver(())));
-    assert!(actions.contains(&failure), "{FIXED_MESSAGE}: {actions:?}");
+fn failed_comparison_fails_the_later_appends_of_its_call() {
+    let expected = [2, 3].map(|id| Action::Result(id, Err(Rejection::Driver(()))));
+    assert_eq!(fail_comparison(Rejection::Driver(())), expected);
+}
+
+#[test]
+fn failed_comparison_neither_delays_nor_fails_the_appends_of_other_calls() {
+    let (mut fixture, other_id) = (Fixture::open(), IDS_PER_CALL);
+    fixture.append_data(1, 0, "abc");
+    fixture.commit_log(3);
+    assert_eq!(fixture.append_data(2, 0, "a"), [Action::Read(0..1)]);
+    assert_eq!(fixture.append_data(2 * other_id, 2, "c"), []);
+    assert_eq!(fixture.append_data(other_id, 3, "d"), []);
+    assert_eq!(
+        fixture.advance_time(Duration::ZERO),
+        [Action::Append("d".into())]
+    );
+    assert_eq!(fixture.commit_log(4), [build_commit(other_id)]);
+    fixture.append_data(other_id + 1, 4, "e");
+    let failure = Action::Result(2, Err(Rejection::Driver(())));
+    assert_eq!(
+        fixture.handle_read(0, Err(Rejection::Driver(()))),
+        [failure, Action::Read(2..3)]
+    );
+    assert_eq!(fixture.finish_read(2, "c"), [build_commit(2 * other_id)]);
+    assert_eq!(fixture.commit_log(5), [build_commit(other_id + 1)]);
+}
+
+#[test]
+fn fast_comparison_visits_no_later_append() {
+    let mut fixture = Fixture::open();
+    fixture.append_data(1, 0, "a");
+    fixture.commit_log(1);
+    for id in 2..100 {
+        fixture.append_data(id, 0, "a");
+    }
+    fixture.driver.waiter_addresses.take();
+    assert_eq!(
+        fixture.finish_read(0, "a"),
+        [build_commit(2), Action::Read(0..1)]
+    );
+    assert_eq!(fixture.driver.waiter_addresses.take().len(), 2);
+}
+
+#[test]
+fn append_above_the_end_waits_for_the_suffix_of_another_call() {
+    let mut fixture = Fixture::new();
+    fixture.append_data(1, 0, "abc");
+    fixture.append_data(IDS_PER_CALL, 3, "d");
+    assert_eq!(fixture.finish_election(Term(6), 2), [Action::Read(0..2)]);
+    assert_eq!(fixture.advance_time(Duration::ZERO), []);
+    assert_eq!(
+        fixture.finish_read(0, "ab"),
+        ["c", "d"].map(|data| Action::Append(data.into()))
+    );
 }
 
 #[test]

@@ -364,6 +364,10 @@ impl Driver for WriterDriver {
         waiter.call.is_cancelled()
     }
 
+    fn get_call_id(&self, waiter: &Waiter) -> usize {
+        Arc::as_ptr(&waiter.call).addr()
+    }
+
     fn send_result(
         &mut self,
         timeline: TimelineId,

@@ -52,7 +52,7 @@ pub(crate) struct GatewayClient {
 pub(crate) struct ClientRequest {
     pub(crate) client: ClientId,
     pub(crate) request: Request,
-    attempt: u64,
+    pub(crate) attempt: u64,
     /// Whether the gateway learns that the client has abandoned the request.
     is_cancellable: bool,
     committed_lsn: Lsn,

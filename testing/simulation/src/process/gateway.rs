@@ -223,6 +223,10 @@ impl Driver for GatewayDriver<'_> {
         self.world.is_request_cancelled(request)
     }
 
+    fn get_call_id(&self, request: &ClientRequest) -> usize {
+        request.attempt as usize
+    }
+
     fn send_result(
         &mut self,
         _: TimelineId,
