@@ -26,6 +26,10 @@ pub(super) const MAX_BACKLOG_BYTES: u64 = 32 << 20;
 /// timelines never stop the small appends of its others.
 const TENANT_FREE_DIVISOR: u64 = 16;
 
+/// That fraction excludes this much, which admits another tenant's first append of the largest request
+/// size. Many timelines with small appends would otherwise fill the buffer.
+const RESERVED_BYTES: u64 = MIN_FREE_BYTES;
+
 #[derive(Clone, Copy, Debug, Default)]
 struct TenantBuffer {
     timeline_count: usize,
@@ -67,15 +71,14 @@ impl BufferUsage {
     }
 
     /// Returns the free space for a tenant that holds `tenant_bytes`. Beside other tenants, it leaves
-    /// them half of that amount, which is a third of a full buffer.
-    fn compute_free_bytes(&self, tenant_bytes: u64) -> u64 {
+    /// them half of that amount, which is a third of a full buffer. In a gateway, they may come later.
+    fn compute_free_bytes(&self, tenant_bytes: u64, is_gateway: bool) -> u64 {
         let free_bytes = MAX_BUFFER_BYTES.saturating_sub(self.total_bytes);
-        match self.tenants.len() {
-            1 => free_bytes,
-            _ => {
-                (free_bytes.saturating_sub(tenant_bytes / 2)).max(free_bytes / TENANT_FREE_DIVISOR)
-            }
+        if self.tenants.len() == 1 && !is_gateway {
+            return free_bytes;
         }
+        let min_free_bytes = free_bytes.saturating_sub(RESERVED_BYTES) / TENANT_FREE_DIVISOR;
+        (free_bytes.saturating_sub(tenant_bytes / 2)).max(min_free_bytes)
     }
 }
 
@@ -98,7 +101,8 @@ impl Writer {
         let is_within_backlog = buffered_bytes < MAX_BACKLOG_BYTES
             || state.get_held_bytes() <= queue.compute_share(state.tenant, MAX_BACKLOG_BYTES);
         let tenant_bytes = self.context.buffer_usage.tenants[&state.tenant].byte_count;
-        let free_bytes = self.context.buffer_usage.compute_free_bytes(tenant_bytes);
+        let free_bytes = (self.context.buffer_usage)
+            .compute_free_bytes(tenant_bytes, state.delegation.is_some());
         let min_free_bytes = MIN_FREE_BYTES.min(tenant_bytes + byte_count as u64);
         is_within_backlog
             && match free_bytes > MAX_BUFFER_BYTES / 3 {

@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use walbroker_catalog::TimelineRequest;
+use walbroker_client_core::writer::Delegation;
 use walbroker_core::flow::{Account, MemoryBudget, MemoryOwner};
 use walbroker_core::links::{LinkCommand, LinkEvent};
 use walbroker_core::protocol::*;
@@ -834,26 +835,32 @@ fn consecutive_appends_of_a_timeline_share_a_request() {
 }
 
 #[test]
-fn known_issue_limited_tenant_with_many_timelines_leaves_no_buffer_to_a_later_one() {
-    let timeline_count = 7000;
-    let mut fleet = start_fleet(std::iter::repeat_n((1, 0), timeline_count));
-    limit_first_tenant(&mut fleet, 1000);
-    for index in 0..timeline_count {
-        fleet.append_record(index, 16 << 10);
+fn limited_tenant_with_many_timelines_leaves_a_gateways_buffer_to_a_later_one() {
+    for (timeline_count, byte_count) in [(7000, 16 << 10), (25_000, 4 << 10)] {
+        let mut fleet = start_fleet(std::iter::repeat_n((1, 0), timeline_count));
+        let open_delegated = |fleet: &mut Fleet, spec: &_| {
+            fleet.writers[0].open_delegated(fleet.now, spec, WriterId(2), Delegation::Open, Term(1))
+        };
+        for spec in fleet.catalog.clone().iter_timelines() {
+            open_delegated(&mut fleet, &spec);
+        }
+        fleet.run_steps(200, 0..0);
+        limit_first_tenant(&mut fleet, 1000);
+        for index in 0..timeline_count {
+            fleet.append_record(index, byte_count);
+        }
+        fleet.run_steps(50, 0..0);
+        let buffered_mib = fleet.writers[0].get_buffered_bytes() >> 20;
+        assert!(buffered_mib >= 56, "{buffered_mib} MiB");
+        let id = TimelineId::from(timeline_count as u128);
+        let catalog = build_catalog(&[TimelineRequest {
+            tenant: TenantId(2),
+            ..TimelineRequest::new(id)
+        }]);
+        open_delegated(&mut fleet, &catalog.iter_timelines().next().unwrap());
+        assert!(
+            fleet.writers[0].has_capacity(id, 4 << 20),
+            "{buffered_mib} MiB"
+        );
     }
-    fleet.run_steps(50, 0..0);
-    let (id, writer) = (
-        TimelineId::from(timeline_count as u128),
-        &mut fleet.writers[0],
-    );
-    let catalog = build_catalog(&[TimelineRequest {
-        tenant: TenantId(2),
-        ..TimelineRequest::new(id)
-    }]);
-    let spec = catalog.iter_timelines().next().unwrap();
-    writer.open_timeline(fleet.now, &spec, WriterId(1), Candidacy::Open);
-    assert!(
-        !writer.has_capacity(id, 1 << 20),
-        "known issue no longer shows: tenant 2 may append 1 MiB; remove it from docs/known-issues.md and invert this test"
-    );
 }
