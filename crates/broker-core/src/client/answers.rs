@@ -11,20 +11,25 @@ use super::ClientState;
 
 /// Long enough for a broker to deliver the report to a slow subscriber.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(10);
-/// Further queries are dropped while the caller takes none, as one without idle timelines may.
-const MAX_QUERY_COUNT: usize = 16_384;
+/// Queries are dropped if the caller takes none for this long, as one without idle timelines may. A
+/// broker sends each query once and at a limited rate, so this bounds their number too.
+const QUERY_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Answers {
     queries: Vec<TimelineId>,
+    /// When the first of `queries` arrived.
+    query_time: Instant,
     /// Ordered by time.
     expiry_times: VecDeque<(Instant, TimelineId)>,
 }
 
 impl Answers {
-    pub(super) fn add_queries(&mut self, timelines: &[TimelineId]) {
-        let capacity = MAX_QUERY_COUNT - self.queries.len();
-        self.queries.extend(timelines.iter().take(capacity));
+    pub(super) fn add_queries(&mut self, now: Instant, timelines: &[TimelineId]) {
+        if self.queries.is_empty() || now - self.query_time >= QUERY_LIFETIME {
+            (self.queries, self.query_time) = (Vec::new(), now);
+        }
+        self.queries.extend(timelines);
     }
 }
 

@@ -219,7 +219,7 @@ impl ClientState {
         broker: usize,
         message: &BrokerMessage,
     ) -> Result<(), ProtocolError> {
-        self.answers.add_queries(&message.queries);
+        self.answers.add_queries(now, &message.queries);
         match &mut self.links[broker] {
             Some(link) => link.handle_message(now, message, &mut self.inbox),
             None => Ok(()),

@@ -1,7 +1,5 @@
 //! Subscribers of idle timelines, on which nodes publish only when asked.
 
-use std::collections::BTreeSet;
-
 use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::{Lsn, Membership, NodeId, TenantId};
 
@@ -89,26 +87,26 @@ fn timeline_that_wakes_during_an_answer_stays_registered() {
     assert_eq!(network.get_lsn(observer, TIMELINE, 1), Some(9));
 }
 
+/// Subscribes to `subscription_count` timelines, and returns the queries that a node takes after `delay_millis`.
+fn count_received_queries(subscription_count: u128, delay_millis: u64) -> usize {
+    let mut network = Network::with_nodes(1, &[1]);
+    let observer = add_observer(&mut network);
+    answer_queries(&mut network, 0);
+    for id in 0..subscription_count {
+        let timeline = ((1 << 64) + id).into();
+        network.clients[observer].state.subscribe_timeline(timeline);
+    }
+    network.run_millis(delay_millis);
+    network.clients[0].state.take_queries().len()
+}
+
 #[test]
-fn known_issue_queries_beyond_16384_at_once_never_reach_a_node() {
-    let count_received_queries = |subscription_count: u128| {
-        let mut network = Network::with_nodes(1, &[1]);
-        let observer = add_observer(&mut network);
-        answer_queries(&mut network, 0);
-        for id in 0..subscription_count {
-            let timeline = ((1 << 64) + id).into();
-            network.clients[observer].state.subscribe_timeline(timeline);
-        }
-        let receive_queries = |_| {
-            network.run_millis(5000);
-            network.clients[0].state.take_queries()
-        };
-        BTreeSet::from_iter((0..4).flat_map(receive_queries)).len()
-    };
-    assert_eq!(count_received_queries(16_384), 16_384);
-    assert_eq!(
-        count_received_queries(16_400),
-        16_384,
-        "known issue no longer shows: remove it from docs/known-issues.md and invert this test"
-    );
+fn every_query_of_a_burst_reaches_a_node_that_takes_them_late() {
+    assert_eq!(count_received_queries(60_000, 5000), 60_000);
+}
+
+#[test]
+fn queries_expire_at_a_client_that_takes_none() {
+    assert_eq!(count_received_queries(10, 55_000), 10);
+    assert_eq!(count_received_queries(10, 65_000), 0);
 }
