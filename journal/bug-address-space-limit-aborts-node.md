@@ -6,6 +6,9 @@
 
 **Cause.** `check_memory_limit` compares these limits with a resident size. Since the change to jemalloc, nothing limits glibc's arenas, each of which reserves 64 MiB.
 
-**Open.** The arenas need a limit again, and the check a margin that depends on the thread count.
+**Fix.** Under either limit, glibc has one arena. The check asks for twice the resident size plus 2 GiB, and a page server's defaults follow from the same formula. The 2 GiB are mostly stacks: a slow disk can block 512 threads and
+a slow directory store 256, of 2 MiB each. A smaller margin would work until that fault, and abort then.
 
-**Test.** `known_issue_node_accepts_an_address_space_limit_below_what_it_maps`. A first version waited for the abort of an idle node at the least accepted limit, but in many runs that node did not exit within a minute.
+**Cost.** A log node refuses a limit below 2.5 GiB, also one that has sufficed so far. Without these limits nothing changes.
+
+**Test.** `node_refuses_a_limit_on_its_mappings_or_works_within_it`. A first test waited for the abort of an idle node at the least accepted limit, but in many runs that node did not exit within a minute.

@@ -75,6 +75,16 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
+/// Keeps glibc to one arena if the mapped memory is limited, because each further one reserves 64 MiB.
+/// Call it before the first thread starts.
+pub(crate) fn limit_system_arenas() {
+    #[cfg(target_env = "gnu")]
+    if walbroker_service::find_mapping_limit().is_some() {
+        // SAFETY: this option affects only the addresses of later allocations.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+    }
+}
+
 /// Starts a thread that releases free memory at once while the resident size exceeds `limit_bytes`. What a
 /// busy node frees within a second could otherwise exceed its stated need.
 pub(crate) fn limit_resident_size(limit_bytes: u64) -> std::io::Result<()> {

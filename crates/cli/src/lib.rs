@@ -33,6 +33,7 @@ const ID_CONFLICT_EXIT_CODE: u8 = 3;
 pub fn run_main() -> ExitCode {
     // Logs, pages, keys and evidence are private, whatever the caller's umask.
     rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
+    allocator::limit_system_arenas();
     if walbroker_local_cluster::bind_to_supervisor().is_err() {
         eprintln!("error: the supervising process has exited");
         return ExitCode::FAILURE;

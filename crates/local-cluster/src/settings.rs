@@ -86,7 +86,7 @@ impl ClusterSettings {
 /// Returns the name and the bytes of the memory settings of each of `page_server_count` servers on this
 /// machine. Their defaults would give each as much as the machine has for one.
 pub fn compute_shared_memory_sizes(page_server_count: u32) -> [(&'static str, u64); 2] {
-    let memory_bytes = walbroker_service::find_memory_limit().map_or(0, |(limit, _)| limit.0);
+    let memory_bytes = walbroker_service::find_memory_limit().map_or(0, |limit| limit.0);
     let share_bytes = memory_bytes / u64::from(page_server_count.max(1));
     [
         ("cache_size", (share_bytes / 4).max(128 << 20)),

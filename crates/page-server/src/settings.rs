@@ -64,7 +64,7 @@ impl PageServerSettings {
     /// Applies the default of `memory_limit`.
     fn resolve_memory_limit(&self) -> ByteSize {
         self.memory_limit.unwrap_or_else(|| {
-            let limit_bytes = find_memory_limit().map_or(0, |(limit, _)| limit.0);
+            let limit_bytes = find_memory_limit().map_or(0, |limit| limit.0);
             ByteSize(limit_bytes / 8).max(MIN_DEFAULT_MEMORY_LIMIT)
         })
     }
@@ -79,7 +79,7 @@ impl PageServerSettings {
     pub(crate) fn resolve_memory_sizes(&self) -> anyhow::Result<MemorySizes> {
         let memory_limit = self.resolve_memory_limit();
         let other_bytes = memory_limit.0.saturating_add(BASE_MEMORY.0);
-        let limit_bytes = find_memory_limit().map_or(0, |(limit, _)| limit.0);
+        let limit_bytes = find_memory_limit().map_or(0, |limit| limit.0);
         let default_size = ByteSize(limit_bytes.saturating_sub(other_bytes) / 4);
         let cache_size = self
             .cache_size

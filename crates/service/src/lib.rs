@@ -31,7 +31,7 @@ pub use catalog_opener::CatalogOpener;
 pub use context::ServiceContext;
 pub use event_log::{EventLog, EventRecord, get_monotonic_nanos};
 pub use health::{HealthMonitor, Inspection, ProcessHealth, find_answering_nodes};
-pub use limits::{check_file_limit, check_memory_limit, find_memory_limit};
+pub use limits::{check_file_limit, check_memory_limit, find_mapping_limit, find_memory_limit};
 pub use liveness::Liveness;
 pub use loader::{SettingsError, load_settings};
 pub use logging::{LogFormat, initialize_logging};

@@ -13,6 +13,12 @@ const OPEN_FILES_PER_NODE: u64 = 8;
 /// Above every log file and every object of a directory store.
 const MIN_FILE_SIZE_LIMIT: ByteSize = ByteSize::gib(2);
 
+/// The allocator keeps the address range of freed memory, so a process maps this multiple of its
+/// resident size.
+const MAPPING_FACTOR: u64 = 2;
+/// The program, and a stack of 2 MiB for each of the 800 threads that a slow disk and store can block.
+const BASE_MAPPING: ByteSize = ByteSize::mib(2048);
+
 /// Checks the limits on files against a fleet of `node_count` nodes.
 pub fn check_file_limit(node_count: usize) -> anyhow::Result<()> {
     let required = MIN_OPEN_FILE_COUNT.max(OPEN_FILES_PER_NODE * node_count as u64);
@@ -31,32 +37,52 @@ pub fn check_file_limit(node_count: usize) -> anyhow::Result<()> {
 
 /// Fails if the process may use less memory than `required`, which `purpose` explains.
 pub fn check_memory_limit(required: ByteSize, purpose: &str) -> anyhow::Result<()> {
-    if let Some((limit, name)) = find_memory_limit() {
-        ensure!(
-            limit >= required,
-            "{name} is {limit}, but {purpose} needs {required}"
-        );
+    let mapped_bytes = required.0.saturating_mul(MAPPING_FACTOR);
+    let required_mapping = ByteSize(mapped_bytes.saturating_add(BASE_MAPPING.0));
+    for (limit, required) in [
+        (find_resident_limit(), required),
+        (find_mapping_limit(), required_mapping),
+    ] {
+        if let Some((limit, name)) = limit {
+            ensure!(
+                limit >= required,
+                "{name} is {limit}, but {purpose} needs {required}"
+            );
+        }
     }
     Ok(())
 }
 
-/// Returns the lowest limit on the memory of the process, and its name.
-pub fn find_memory_limit() -> Option<(ByteSize, &'static str)> {
-    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let cgroup_limit = read_cgroup_limit(Path::new("/sys/fs/cgroup"), &cgroups);
-    let memory = procfs::Meminfo::current().ok();
-    [
-        (
-            memory.map(|memory| memory.mem_total),
-            "the machine's memory",
-        ),
-        (cgroup_limit, "the cgroup's memory limit"),
+/// Returns the resident size that all limits on the process allow.
+pub fn find_memory_limit() -> Option<ByteSize> {
+    let resident_limit = find_resident_limit().map(|(limit, _)| limit);
+    let mapping_limit = find_mapping_limit()
+        .map(|(limit, _)| ByteSize(limit.0.saturating_sub(BASE_MAPPING.0) / MAPPING_FACTOR));
+    resident_limit.into_iter().chain(mapping_limit).min()
+}
+
+/// Returns the lowest limit on the mapped memory of the process, and its name.
+pub fn find_mapping_limit() -> Option<(ByteSize, &'static str)> {
+    select_lowest_limit([
         (getrlimit(Resource::As).current, "RLIMIT_AS"),
         (getrlimit(Resource::Data).current, "RLIMIT_DATA"),
-    ]
-    .into_iter()
-    .filter_map(|(limit, name)| Some((ByteSize(limit?), name)))
-    .min()
+    ])
+}
+
+fn find_resident_limit() -> Option<(ByteSize, &'static str)> {
+    let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let cgroup_limit = read_cgroup_limit(Path::new("/sys/fs/cgroup"), &cgroups);
+    let machine_bytes = procfs::Meminfo::current().ok().map(|it| it.mem_total);
+    select_lowest_limit([
+        (machine_bytes, "the machine's memory"),
+        (cgroup_limit, "the cgroup's memory limit"),
+    ])
+}
+
+fn select_lowest_limit(limits: [(Option<u64>, &str); 2]) -> Option<(ByteSize, &str)> {
+    (limits.into_iter())
+        .filter_map(|(limit, name)| Some((ByteSize(limit?), name)))
+        .min()
 }
 
 /// Returns the lowest limit of the cgroups in `membership` and their ancestors.

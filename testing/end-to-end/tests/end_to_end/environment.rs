@@ -11,9 +11,7 @@ use walbroker_harness::store_service::{
 use walbroker_local_cluster::{NodeName, set_store_credentials};
 use walbroker_remote_store::keys::{CATALOG_PREFIX, format_segment_prefix};
 
-use crate::support::{
-    TestCluster, build_command, collect_output, expect_failure, expect_success, wait_until,
-};
+use crate::support::{TestCluster, build_command, expect_failure, expect_success, wait_until};
 
 #[tokio::test]
 async fn idle_connections_leave_descriptors_for_log_files() {
@@ -171,38 +169,40 @@ async fn store_endpoint_overrides_the_aws_variables() {
     );
 }
 
-/// Whether and when such a node aborts depends on its threads and its load, so the test ends at the check.
 #[tokio::test]
-async fn known_issue_node_accepts_an_address_space_limit_below_what_it_maps() {
-    const ACCEPTED_KIB: u64 = 256 << 10;
-    let mut cluster = TestCluster::start(|_| {}).await;
-    let node = cluster.get_node_mut(NodeName::LogNode(NodeId(1)));
-    let status_path = format!("/proc/{}/status", node.get_pid().unwrap());
-    let status = std::fs::read_to_string(status_path).unwrap();
+async fn node_refuses_a_limit_on_its_mappings_or_works_within_it() {
+    const MIN_LIMIT_KIB: u64 = 2560 << 10;
+    let mut cluster = TestCluster::start(|settings| settings.page_server_count = 0).await;
+    let build_wrapper = |flag, limit_kib| {
+        let script = format!("ulimit {flag} {limit_kib} && exec \"$@\"");
+        ["sh", "-c", &script, "sh"].map(Into::into)
+    };
+    for (id, flag, limit_name) in [(1, "-v", "RLIMIT_AS"), (2, "-d", "RLIMIT_DATA")] {
+        let name = NodeName::LogNode(NodeId(id));
+        let node = cluster.get_node_mut(name);
+        node.kill_process().unwrap();
+        (node.launcher).splice(..0, build_wrapper(flag, MIN_LIMIT_KIB - 1024));
+        expect_failure(node.build_command(), limit_name).await;
+        (node.launcher).splice(..4, build_wrapper(flag, MIN_LIMIT_KIB));
+        cluster.start_node(name).await.unwrap();
+    }
+    let client = cluster.connect_client().await;
+    let request = TimelineRequest {
+        consumer: Some(ConsumerSpec::NONE),
+        ..TimelineRequest::new(1.into())
+    };
+    let catalog = client.get_catalog_client();
+    catalog.create_timelines(&[request]).await.unwrap();
+    // Each commit then needs both limited nodes.
+    let unlimited_node = cluster.get_node_mut(NodeName::LogNode(NodeId(3)));
+    unlimited_node.kill_process().unwrap();
+    let writer = client.open_writer(request.id).await.unwrap();
+    writer.append(vec![7; 48 << 20]).await.unwrap();
+
+    // The rest of the limit is for threads that a slow disk or store blocks.
+    let pid = cluster.get_node(NodeName::LogNode(NodeId(1))).get_pid();
+    let status = std::fs::read_to_string(format!("/proc/{}/status", pid.unwrap())).unwrap();
     let mut words = status.split_whitespace().skip_while(|it| *it != "VmPeak:");
     let peak_kib: u64 = words.nth(1).unwrap().parse().unwrap();
-    assert!(peak_kib > ACCEPTED_KIB, "the node maps {peak_kib} KiB");
-
-    node.kill_process().unwrap();
-    // The check of this directory follows that of the limit. With one thread, the node reaches both.
-    let disk_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut build_limited_command = |limit_kib: u64| {
-        let script = format!("ulimit -v {limit_kib} && exec \"$@\"");
-        let wrapper = ["sh", "-c", &script, "sh"].map(Into::into);
-        node.launcher.splice(..0, wrapper);
-        let directory = disk_directory.path().to_owned();
-        let original = std::mem::replace(&mut node.runtime_directory, directory);
-        let mut command = node.build_command();
-        command.envs([("TOKIO_WORKER_THREADS", "1"), ("MALLOC_ARENA_MAX", "1")]);
-        node.launcher.drain(..4);
-        node.runtime_directory = original;
-        command
-    };
-    expect_failure(build_limited_command(ACCEPTED_KIB - 1024), "RLIMIT_AS").await;
-    let output = collect_output(build_limited_command(ACCEPTED_KIB), &[]).await;
-    let message = String::from_utf8_lossy(&output.stderr);
-    assert!(
-        message.contains("is not on tmpfs"),
-        "known issue no longer shows: remove it from docs/known-issues.md and invert this test: {message}"
-    );
+    assert!(peak_kib < 1 << 20, "the node maps {peak_kib} KiB");
 }

@@ -64,7 +64,7 @@ pub(super) struct State {
 
 impl State {
     pub(super) fn new(directory: PathBuf, settings: &StoreServiceSettings) -> Self {
-        let default_limit = find_memory_limit().map_or(0, |(limit, _)| limit.0 / MEMORY_DIVISOR);
+        let default_limit = find_memory_limit().map_or(0, |limit| limit.0 / MEMORY_DIVISOR);
         let memory_limit = settings.memory_limit.unwrap_or(default_limit);
         Self {
             secret_access_key: settings.secret_access_key.clone(),
