@@ -6,6 +6,13 @@
 
 **Cause.** Timeouts of 0.75 to 3 s include the lookup, each retry repeats it, and no address is cached.
 
-**Open.** No fix has been tried. One shared cache could let a lookup outlive its caller.
+A review also found that a timeout leaves its lookup running, so each dead peer holds about ten threads of the pool that reads the disk.
 
-**Test.** `known_issue_gateway_never_connects_while_lookups_take_5_s`.
+**Fix.** All connections to nodes, brokers and gateways share one lookup for each name. Its addresses stay valid for as long as it took. Sharing alone would not do: a lookup can end between two attempts.
+With a fast name service, nothing is cached for more than milliseconds.
+
+**Cost.** A lost query delays every new connection to that name until the resolver repeats it.
+
+**Open.** The store's HTTP client has its own resolver.
+
+**Tests.** `gateway_connects_while_lookups_take_5_s`, `abandoned_lookup_is_shared_until_it_ends_and_delays_no_other_name`, and `known_issue_store_is_unreachable_while_lookups_take_5_s` for the remainder.

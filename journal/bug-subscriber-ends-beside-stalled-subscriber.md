@@ -6,6 +6,11 @@
 
 **Cause.** Clients restart their deadline at a call's first response. The slow subscriber keeps the failed feed alive, so `start_subscription` fails before that response.
 
-**Open.** No fix has been tried in Rust. A subscriber could restart its deadline at any `unavailable` that a gateway has sent.
+**Fix.** A new `Subscription` ignores a failure that its feed had before it, and fails at the feed's next check of the quorum. Its call thus gets a first response, as on a new feed. This is in the gateway, so it
+serves clients of every language and release.
 
-**Test.** `known_issue_subscription_ends_without_a_quorum_beside_a_stalled_one`. It fails once the stalled subscription is dropped.
+Restarting the feed's timeout for each new subscription was rejected: callers that keep retrying would keep the others from ever failing.
+
+**Cost.** During the outage, each such subscriber repeats its call every 1.25 s.
+
+**Test.** `subscription_waits_for_a_quorum_beside_a_stalled_one`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::stream;
+use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use tonic::Status;
 use tonic::transport::Channel;
@@ -62,4 +62,34 @@ pub(super) async fn find_later_version(
     let result = caller.call_first_node(&targets, Duration::ZERO, start_call);
     let (index, version) = result.await.ok()?;
     Some((targets.swap_remove(index), version))
+}
+
+/// Returns the first of `targets` that can read the object store, or has a version above that of `catalog`.
+pub(super) async fn find_node_with_store(
+    transport: &Transport,
+    catalog: &Catalog,
+    mut targets: Vec<Target>,
+) -> Option<Target> {
+    let start_call = |channel| async move {
+        let request = WatchCatalogRequest {
+            sequence: 1,
+            needs_latest: true,
+            use_stored_format: true,
+            ..WatchCatalogRequest::default()
+        };
+        let requests = stream::iter([request]).chain(stream::pending());
+        let mut updates = GrpcClient::new(channel).watch_catalog(requests).await?;
+        while let Some(update) = updates.get_mut().message().await?
+            && update.failed_sequence == 0
+        {
+            if update.answered_sequence > 0 || update.version > catalog.get_version().0 {
+                return Ok(());
+            }
+        }
+        Err(Status::unavailable("the node cannot read the object store"))
+    };
+    let caller = NodeCaller::new(transport.clone());
+    let result = caller.call_first_node(&targets, Duration::ZERO, start_call);
+    let (index, ()) = result.await.ok()?;
+    Some(targets.swap_remove(index))
 }

@@ -29,7 +29,7 @@ use walbroker_remote_store::{
 use super::calls::{NodeCaller, Target, decode_node_batch, is_refusal};
 use super::pins::TimelinePins;
 use super::route::Route;
-use super::versions::find_later_version;
+use super::versions::{find_later_version, find_node_with_store};
 use crate::ClientError;
 
 /// Three missed heartbeats.
@@ -207,6 +207,20 @@ impl Shared {
             sleep(ANSWER_TIMEOUT + ANSWER_TIMEOUT_PER_TIMELINE * timeline_count as u32).await;
             if let Some(substitute) = self.find_later_version(LISTING_COMPARISON_COUNT).await {
                 return substitute;
+            }
+        }
+    }
+
+    /// Returns a node, possibly the current one, that can answer a lookup of an absent timeline.
+    async fn wait_for_store_access(self: Arc<Self>) -> Target {
+        let mut backoff = RETRY_BACKOFF;
+        loop {
+            let (catalog, mut targets) = (self.catalog.borrow().clone(), self.list_targets());
+            targets.truncate(1 + LISTING_COMPARISON_COUNT);
+            targets.reverse();
+            match find_node_with_store(&self.caller.transport, &catalog, targets).await {
+                Some(target) => return target,
+                None => sleep(backoff.next_delay()).await,
             }
         }
     }
@@ -407,7 +421,7 @@ impl Watcher {
         let mut update_time = Instant::now();
         // A node answers each request with an update. The queries that arrive until then share one.
         let (mut may_send, mut is_first) = (false, true);
-        let (mut comparison, mut substitution) = (None, None);
+        let (mut comparison, mut substitution, mut store_search) = (None, None, None);
         let (mut queries, mut batch) = (Vec::new(), Vec::new());
         loop {
             let is_listing = (self.has_all_timelines || !self.consumers.is_empty())
@@ -434,7 +448,11 @@ impl Watcher {
                             } else if comparison.is_none() {
                                 comparison = Some(Box::pin(self.shared.clone().wait_for_missed_version()));
                             }
-                            self.answer_queries(&update, is_first).await?;
+                            if !self.answer_queries(&update, is_first).await? {
+                                store_search = None;
+                            } else if store_search.is_none() {
+                                store_search = Some(Box::pin(self.shared.clone().wait_for_store_access()));
+                            }
                             (may_send, is_first) = (true, false);
                         }
                     }
@@ -454,6 +472,10 @@ impl Watcher {
                 }
                 Some((node, version)) = OptionFuture::from(comparison.as_mut()) => {
                     return Err(self.select_next_node(node, version));
+                }
+                Some(node) = OptionFuture::from(store_search.as_mut()) => {
+                    self.next_node = Some(node);
+                    return Err(Status::unavailable("it has failed to read the object store"));
                 }
                 () = sleep_until(update_time + timeout) => {
                     return Err(Status::unavailable(format!("no update within {timeout:?}")));
@@ -670,11 +692,12 @@ impl Watcher {
         Ok(true)
     }
 
+    /// Returns whether a failed lookup waits for a node that can read the store.
     async fn answer_queries(
         &mut self,
         update: &CatalogUpdate,
         is_first: bool,
-    ) -> Result<(), Status> {
+    ) -> Result<bool, Status> {
         let catalog = &self.shared.catalog.borrow().clone();
         let may_be_outdated = update.is_store_failing || update.is_isolated;
         if may_be_outdated {
@@ -698,8 +721,14 @@ impl Watcher {
             }
         }
         let has_failed_query = |pending: &PendingQuery| pending.sequence <= update.failed_sequence;
-        if self.pending.iter().any(has_failed_query) {
+        let failed_queries = || self.pending.iter().filter(|it| has_failed_query(it));
+        // A gateway's tenants share its watch, and a restart interrupts the lookups of all of them.
+        if failed_queries().any(|it| self.pins.is_none() || it.query.timelines.is_empty()) {
             return Err(Status::unavailable(update.failure.clone()));
+        }
+        let has_failed_lookup = failed_queries().next().is_some();
+        if !update.failure.is_empty() {
+            (update.failure).clone_into(&mut self.shared.last_failure.lock());
         }
         if self
             .pins
@@ -716,7 +745,7 @@ impl Watcher {
                 "it reaches neither its peers nor the object store",
             ));
         }
-        Ok(())
+        Ok(has_failed_lookup)
     }
 }
 

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::{BoxFuture, Shared, WeakShared};
 use futures::stream::{self, BoxStream, FuturesUnordered};
-use futures::{StreamExt, future};
+use futures::{FutureExt, StreamExt, future};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::transport::Channel;
@@ -14,7 +15,7 @@ use walbroker_core::Backoff;
 use walbroker_proto::gateway::{Failure, HEARTBEAT_INTERVAL, Reason};
 use walbroker_proto::v1::PingRequest;
 use walbroker_proto::v1::gateway_client::GatewayClient as GrpcClient;
-use walbroker_proto::{Identity, Transport, TransportError};
+use walbroker_proto::{Identity, MAX_UNREAD_STREAM_COUNT, Transport, TransportError};
 
 use crate::ClientError;
 use crate::clock::compute_deadline;
@@ -41,9 +42,12 @@ pub(super) struct Connection {
     address: String,
     pub(super) stub: Stub,
     response_time: Mutex<Instant>,
-    /// Lets all waiting calls share one ping.
-    ping_lock: tokio::sync::Mutex<()>,
+    /// All waiting calls share one ping. Any of them drives it, because the others may not be polled.
+    ping: Mutex<Option<WeakShared<BoxFuture<'static, ()>>>>,
     is_silent: AtomicBool,
+    /// For reads and subscriptions, which could take all streams or the whole window of this connection.
+    /// Each call holds one reference.
+    stream_connections: Mutex<Vec<Arc<Connection>>>,
 }
 
 impl Connection {
@@ -57,8 +61,9 @@ impl Connection {
             stub: Stub::new(transport.create_gateway_channel(&address)?),
             address,
             response_time: Mutex::new(Instant::now()),
-            ping_lock: tokio::sync::Mutex::default(),
+            ping: Mutex::default(),
             is_silent: AtomicBool::new(false),
+            stream_connections: Mutex::default(),
         }))
     }
 
@@ -129,6 +134,28 @@ impl Connections {
         connections[(self.current_index.load(Relaxed) + offset) % connections.len()].clone()
     }
 
+    /// Like [`Self::get_connection`], for a call whose responses may stay unread.
+    fn get_stream_connection(&self, offset: usize) -> Arc<Connection> {
+        let primary = self.get_connection(offset);
+        let mut connections = primary.stream_connections.lock();
+        let has_capacity = |it: &&Arc<_>| Arc::strong_count(it) < MAX_UNREAD_STREAM_COUNT;
+        connections
+            .iter()
+            .find(has_capacity)
+            .cloned()
+            .unwrap_or_else(|| {
+                let connection = self.create_connection(&primary);
+                connections.push(connection.clone());
+                connection
+            })
+    }
+
+    /// Returns a new connection to the gateway of `other`.
+    fn create_connection(&self, other: &Connection) -> Arc<Connection> {
+        Connection::new(&self.transport, other.index, other.address.clone())
+            .expect("the address was valid before")
+    }
+
     /// Makes the next gateway the current one, unless another call has already left `connection`.
     pub(super) fn leave_gateway(&self, connection: &Connection) {
         let next_index = (connection.index + 1) % self.connections.lock().len();
@@ -140,8 +167,8 @@ impl Connections {
     /// Completes once the gateway of `connection` has stopped answering. The checks become rarer as
     /// the wait goes on, up to `max_interval`. Cancel-safe.
     pub(super) async fn wait_for_silence(
-        &self,
-        connection: &Connection,
+        self: &Arc<Self>,
+        connection: &Arc<Connection>,
         max_interval: Duration,
     ) -> Failure {
         let start_time = Instant::now();
@@ -149,21 +176,38 @@ impl Connections {
         loop {
             sleep(max_interval.min(start_time.elapsed() / 4)).await;
             sleep_until(connection.get_ping_time()).await;
-            let _guard = connection.ping_lock.lock().await;
+            if !connection.is_silent.load(Relaxed) && Instant::now() >= connection.get_ping_time() {
+                self.share_ping(connection).await;
+            }
             if connection.is_silent.load(Relaxed) {
                 return connection
                     .describe_failure(Failure::new(Reason::Unavailable, "no answer to a ping"));
             }
-            if Instant::now() < connection.get_ping_time() {
-                continue;
-            }
+        }
+    }
+
+    /// Returns the pending ping of `connection`, or starts one. It ends with an answer or a replacement.
+    fn share_ping(
+        self: &Arc<Self>,
+        connection: &Arc<Connection>,
+    ) -> Shared<BoxFuture<'static, ()>> {
+        let mut slot = connection.ping.lock();
+        let last_ping = slot.as_ref().and_then(WeakShared::upgrade);
+        if let Some(ping) = last_ping.filter(|ping| ping.peek().is_none()) {
+            return ping;
+        }
+        let (connections, connection) = (self.clone(), connection.clone());
+        let ping = async move {
             tokio::select! {
                 biased;
                 // If the connection is broken, its calls fail by themselves.
                 _ = connection.send_ping() => connection.record_response(),
-                index = self.find_replacement(connection.index) => self.replace_connection(connection, index),
+                index = connections.find_replacement(connection.index) => connections.replace_connection(&connection, index),
             }
-        }
+        };
+        let ping = ping.boxed().shared();
+        *slot = ping.downgrade();
+        ping
     }
 
     /// Waits for the ping timeout, and then for another gateway's answer. A client that is itself
@@ -186,8 +230,8 @@ impl Connections {
     }
 
     fn replace_connection(&self, silent: &Connection, next_index: usize) {
-        let connection = Connection::new(&self.transport, silent.index, silent.address.clone());
-        self.connections.lock()[silent.index] = connection.expect("the address was valid before");
+        let connection = self.create_connection(silent);
+        self.connections.lock()[silent.index] = connection;
         _ = self
             .current_index
             .compare_exchange(silent.index, next_index, Relaxed, Relaxed);
@@ -210,8 +254,8 @@ impl Connections {
 
     /// Waits for `response` while its gateway is alive. The flag says that the gateway has answered.
     async fn wait_for_response<T>(
-        &self,
-        connection: &Connection,
+        self: &Arc<Self>,
+        connection: &Arc<Connection>,
         response: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, (Failure, bool)> {
         tokio::select! {
@@ -232,13 +276,23 @@ impl Connections {
     /// Repeats a call until it succeeds, fails permanently, or has failed for `timeout`. Returns the
     /// response and its connection.
     pub(super) async fn repeat_call<T, F: Future<Output = Result<Response<T>, Status>>>(
-        &self,
+        self: &Arc<Self>,
+        timeout: Duration,
+        start_call: impl Fn(Stub) -> F,
+    ) -> Result<(Arc<Connection>, T), Failure> {
+        self.repeat_call_on(Self::get_connection, timeout, start_call)
+            .await
+    }
+
+    async fn repeat_call_on<T, F: Future<Output = Result<Response<T>, Status>>>(
+        self: &Arc<Self>,
+        get_connection: fn(&Self, usize) -> Arc<Connection>,
         timeout: Duration,
         start_call: impl Fn(Stub) -> F,
     ) -> Result<(Arc<Connection>, T), Failure> {
         let (deadline, mut backoff, mut offset) = (compute_deadline(timeout), RETRY_BACKOFF, 0);
         loop {
-            let connection = self.get_connection(offset);
+            let connection = get_connection(self, offset);
             let call = start_call(connection.stub.clone());
             match self.wait_for_response(&connection, call).await {
                 Ok(response) => return Ok((connection, response.into_inner())),
@@ -278,7 +332,9 @@ impl Connections {
                         Some(call) => call,
                         None => {
                             connections
-                                .repeat_call(timeout, |stub| start_call(stub, request.clone()))
+                                .repeat_call_on(Self::get_stream_connection, timeout, |stub| {
+                                    start_call(stub, request.clone())
+                                })
                                 .await?
                         }
                     };

@@ -26,7 +26,7 @@ use crate::writer::RoutedWriter;
 use crate::{ClientError, LogWriter, TimelineWriter};
 
 /// Writes and reads timelines through any of several gateways. Clones share one writer task and
-/// its connection.
+/// its connection. A stream that is not polled buffers up to 4 MiB, and delays no other call.
 ///
 /// It uses the first gateway until that fails or is silent, and then repeats its calls at the next.
 /// No byte is lost or repeated.

@@ -37,6 +37,9 @@ pub struct Subscription {
     cursor: Cursor,
     /// The first readable LSN at the start. A feed can still have expired bytes in memory.
     first_lsn: Lsn,
+    /// Whether the feed has changed since the start. Until then its failure is that of earlier
+    /// subscriptions, and this one waits for the feed's next check of the quorum.
+    has_feed_changed: bool,
     /// The read in progress, which continues at the cursor.
     read: Option<BoxStream<'static, Result<Bytes, ClientError>>>,
 }
@@ -67,6 +70,7 @@ impl LogReader {
             timeline,
             feed: self.get_feeds().open_feed(timeline).await?,
             cursor: Cursor::new(start_lsn),
+            has_feed_changed: false,
             read: None,
         })
     }
@@ -138,21 +142,24 @@ impl Subscription {
             return Err(ClientError::Refused { timeline, refusal });
         }
         loop {
-            let step = self
-                .cursor
-                .select_step(&self.feed.receiver.borrow_and_update());
+            let step = {
+                let feed = self.feed.receiver.borrow_and_update();
+                self.has_feed_changed |= feed.has_changed();
+                self.cursor.select_step(&feed)
+            };
             match step {
                 Step::Deliver(data) => return Ok(SubscriptionItem::Data(data)),
                 Step::Read(range) => return Ok(SubscriptionItem::Gap(range)),
                 Step::End(lsn) => return Ok(SubscriptionItem::Sealed(lsn)),
-                Step::Fail(error) => return Err(error),
+                Step::Fail(error) if self.has_feed_changed => return Err(error),
                 Step::FindSealedEnd => {
                     let end_lsn = self.reader.find_sealed_end(self.timeline).await?;
                     self.cursor.set_sealed_lsn(end_lsn);
                 }
-                Step::Wait => {
+                Step::Wait | Step::Fail(_) => {
                     let result = self.feed.receiver.changed().await;
                     result.map_err(|_| ClientError::Closed)?;
+                    self.has_feed_changed = true;
                 }
             }
         }

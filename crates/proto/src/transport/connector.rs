@@ -12,6 +12,7 @@ use tokio_rustls::TlsConnector;
 use tonic::transport::Uri;
 use tower::{Service, service_fn};
 
+use super::resolver::resolve_name;
 use super::{CONNECT_TIMEOUT, Handshake, Transport};
 
 type BoxError = Box<dyn Error + Send + Sync>;
@@ -19,7 +20,7 @@ type Connecting = BoxFuture<'static, Result<TokioIo<Handshake>, BoxError>>;
 
 /// Tries every address of the host name.
 pub(super) async fn connect_tcp(uri: Uri) -> Result<TcpStream, BoxError> {
-    let mut connector = HttpConnector::new();
+    let mut connector = HttpConnector::new_with_resolver(service_fn(resolve_name));
     connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
     connector.set_nodelay(true);
     Ok(connector.call(uri).await?.into_inner())

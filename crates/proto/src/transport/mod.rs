@@ -16,6 +16,7 @@ mod memory_queue;
 #[cfg(feature = "server")]
 pub(crate) mod message_stream;
 mod peer_check;
+mod resolver;
 #[cfg(feature = "server")]
 mod revocation_exchange;
 mod revocation_list;
@@ -71,6 +72,12 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the unread bytes of one stream, and allows 2 GB/s at a round-trip time of 2 ms.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES;
+
+/// A channel to a gateway has the largest window of HTTP/2, of which this many unread streams leave a part
+/// to the others.
+pub const MAX_UNREAD_STREAM_COUNT: usize =
+    (GATEWAY_WINDOW_BYTES / STREAM_WINDOW_BYTES) as usize / 2;
+const GATEWAY_WINDOW_BYTES: u32 = i32::MAX as u32;
 
 /// `h2` makes one system call per data frame, so the default of 16 KiB would limit bulk transfers.
 const MAX_FRAME_BYTES: u32 = 256 << 10;
@@ -297,6 +304,7 @@ impl Transport {
         let connector = self.create_connector(Some(GATEWAY_DNS_NAME.to_owned()));
         Ok(self
             .build_endpoint(address)?
+            .initial_connection_window_size(GATEWAY_WINDOW_BYTES)
             .connect_with_connector_lazy(connector))
     }
 

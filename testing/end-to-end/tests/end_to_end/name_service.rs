@@ -99,20 +99,12 @@ async fn known_issue_one_crash_isolates_a_gateway_during_a_name_service_outage()
 }
 
 #[tokio::test]
-async fn known_issue_gateway_never_connects_while_lookups_take_5_s() {
+async fn gateway_connects_while_lookups_take_5_s() {
     let mut fixture = Fixture::start().await;
     fixture.set_fault("delay");
     let gateway = fixture.cluster.get_node_mut(GATEWAY);
     gateway.kill_process().unwrap();
     gateway.start_process().unwrap();
-    wait_until("the gateway answers", async || {
-        fixture.is_gateway_isolated().await
-    })
-    .await;
-    // The time covers four lookups.
-    let output = collect_output(fixture.build_append("20s"), b"").await;
-    assert!(!output.status.success());
-    fixture.set_fault("");
     expect_success(fixture.build_append("90s"), b"").await;
 }
 
