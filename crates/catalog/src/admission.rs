@@ -1,10 +1,13 @@
 //! Which log nodes count toward quorums: exclusions, admissions and declarations of a lost disk.
 
+use std::hash::{Hash, Hasher};
+
 use serde::{Deserialize, Serialize};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{FormatLevel, Generation, NodeId, define_message};
+use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{Catalog, CatalogError, NodeState};
+use super::{Catalog, CatalogError, Change, NodeState};
 
 /// A change to the admission of one log node. It is refused unless its `generation` is current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -63,6 +66,23 @@ impl Catalog {
         (self.get_node(node)).is_some_and(|spec| {
             spec.state == NodeState::Draining && declared == Some(&spec.generation)
         })
+    }
+
+    /// Returns a digest of the nodes that `changes` exclude, unless it has any other change. Such a
+    /// proposal must not conflict with the shard moves and exclusions that the same failure causes.
+    pub(super) fn compute_exclusions_digest(&self, changes: &[Change]) -> Option<u64> {
+        let mut hasher = Xxh3Default::new();
+        for change in changes {
+            let &Change::ChangeAdmission {
+                node,
+                change: AdmissionChange::Exclude { .. },
+            } = change
+            else {
+                return None;
+            };
+            self.get_quorum_generation(node).hash(&mut hasher);
+        }
+        (!changes.is_empty()).then(|| hasher.finish())
     }
 
     /// A start proves nothing, so the node's exclusion and a declaration of its loss continue.
@@ -139,8 +159,8 @@ impl Catalog {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Change;
     use crate::testing::build_catalog;
+    use crate::{Decision, Proposal};
 
     const NODE: NodeId = NodeId(0);
 
@@ -187,6 +207,33 @@ mod tests {
         }
         assert_eq!(catalog.get_exclusion_unix_seconds(NODE), None);
         assert!(!exclude_node(&mut catalog, generation));
+    }
+
+    #[test]
+    fn exclusion_conflicts_only_with_a_change_of_the_excluded_node() {
+        let base = build_catalog(3, 3, 0, 0);
+        let build_proposal = |id, node| {
+            let nodes = vec![(node, base.get_quorum_generation(node))];
+            let changes = Change::build_exclusions(nodes, 7);
+            Proposal {
+                id,
+                base_version: base.get_version(),
+                is_conditional: true,
+                roles_digest: base.compute_roles_digest(&changes),
+                changes,
+                creations: Vec::new(),
+            }
+        };
+        let history = [base.plan_group(&[&build_proposal(1, NODE)], &[]).0];
+        let mut catalog = base.clone();
+        catalog.apply_batches(&history).unwrap();
+        let proposals = [(2, 0), (3, 1), (4, 2), (5, 2)];
+        let proposals = proposals.map(|(id, node)| build_proposal(id, NodeId(node)));
+        let applied = || Decision::Applied(catalog.get_version().next());
+        assert_eq!(
+            catalog.plan_group(&proposals.each_ref(), &history).1,
+            [Decision::Conflict, applied(), applied(), Decision::Conflict]
+        );
     }
 
     #[test]

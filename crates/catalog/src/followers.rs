@@ -146,10 +146,13 @@ impl Catalog {
     }
 
     /// Hashes what a plan of role changes depends on: each shard of a server that it replaces, with the
-    /// state of that shard's servers, and the exit permits of the receiving servers. Returns `None` if
-    /// `changes` holds any other kind of change.
+    /// state of that shard's servers, and the exit permits of the receiving servers. For exclusions, it hashes
+    /// the generations of their nodes. Returns `None` if `changes` holds any other kind of change.
     pub fn compute_roles_digest(&self, changes: &[Change]) -> Option<u64> {
         use FollowerChange::{Evict, PermitExit, SetFollower, SetSuccessor};
+        if let Some(digest) = self.compute_exclusions_digest(changes) {
+            return Some(digest);
+        }
         let find_server = |change: &Change| match *change {
             Change::AssignShard { shard, .. }
             | Change::ChangeFollowers(SetFollower { shard, .. } | SetSuccessor { shard, .. }) => {

@@ -1,6 +1,6 @@
 //! A node's part in exclusions: proposing them for absent peers, and returning from its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use walbroker_catalog::{Catalog, NodeState};
@@ -61,8 +61,12 @@ pub(crate) struct ExclusionState {
     next_status_time: Instant,
     /// The numbers of suspect and of dead peers in the last status.
     reported_failure_counts: [usize; 2],
-    /// `None` while a commit is in flight.
-    next_commit_time: Option<Instant>,
+    /// Each node and epoch that a commit has had since the last retry. Any other is proposed at once,
+    /// because a slow commit must not delay the next.
+    proposed_epochs: BTreeSet<(NodeId, u32)>,
+    /// The commits in flight.
+    commit_count: usize,
+    retry_time: Instant,
 }
 
 impl ExclusionState {
@@ -107,7 +111,8 @@ impl ExclusionState {
     }
 
     pub(crate) fn finish_commit(&mut self, now: Instant) {
-        self.next_commit_time = Some(now + COMMIT_RETRY_DELAY);
+        self.commit_count -= 1;
+        self.retry_time = now + COMMIT_RETRY_DELAY;
     }
 
     /// Makes the next tick send the peers a status.
@@ -301,7 +306,6 @@ impl Context {
         let state = &mut self.exclusion;
         state.readmission.catalog_epoch = state.readmission.catalog_epoch.max(catalog_epoch);
         state.session_generation = session_generation;
-        state.next_commit_time = Some(self.now);
         state.last_iteration_time = self.now;
         self.evaluate_admission();
     }
@@ -358,9 +362,6 @@ impl Context {
                     self.exclusion.return_deadline = now + RETURN_TIMEOUT;
                 }
                 self.raise_generations([(node, generation.to_admitted())]);
-                if let Some(time) = &mut self.exclusion.next_commit_time {
-                    *time = now;
-                }
             }
             self.exclude_locally(&absent);
             self.propose_changes(own, absent);
@@ -396,25 +397,26 @@ impl Context {
         }
     }
 
-    fn propose_changes(&mut self, own: &CatalogEntry, absent: Vec<(NodeId, Generation)>) {
+    fn propose_changes(&mut self, own: &CatalogEntry, mut absent: Vec<(NodeId, Generation)>) {
         let generation = self.get_generation(self.node);
-        if generation.is_excluded()
-            || self
-                .exclusion
-                .next_commit_time
-                .is_none_or(|time| self.now < time)
-        {
+        if generation.is_excluded() {
             return;
         }
-        let action = if self.exclusion.is_returning || own.is_declared_lost {
-            Action::AdmitNode(generation)
-        } else if !absent.is_empty() {
-            Action::ExcludeNodes(absent)
-        } else {
-            return;
+        let state = &mut self.exclusion;
+        if state.commit_count == 0 && self.now >= state.retry_time {
+            state.proposed_epochs.clear();
+        }
+        let mut is_new = |&(node, generation): &(NodeId, Generation)| {
+            (state.proposed_epochs).insert((node, generation.get_exclusion_epoch()))
         };
-        self.exclusion.next_commit_time = None;
-        self.actions.push_back(action);
+        let action = if state.is_returning || own.is_declared_lost {
+            is_new(&(self.node, generation)).then_some(Action::AdmitNode(generation))
+        } else {
+            absent.retain(is_new);
+            (!absent.is_empty()).then_some(Action::ExcludeNodes(absent))
+        };
+        state.commit_count += usize::from(action.is_some());
+        self.actions.extend(action);
     }
 
     fn send_statuses(&mut self, peers: &[Peer<'_>]) {

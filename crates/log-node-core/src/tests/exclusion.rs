@@ -1,9 +1,10 @@
+use walbroker_catalog::testing::build_catalog;
 use walbroker_catalog::{AdmissionChange, Change, TimelineRequest};
 use walbroker_core::protocol::{LeaseRequest, ReplyBody, RequestBody, Response, SessionRole};
 use walbroker_core::{Generation, LeaseEpoch, Lsn, MembershipVersion, NodeId, Term};
 
 use super::fixture::*;
-use crate::SessionId;
+use crate::{Completion, SessionId};
 
 const FIRST: NodeId = NODES[0];
 const SECOND: NodeId = NODES[1];
@@ -47,6 +48,24 @@ fn state_transfer_includes_the_term_and_lease_promises_of_the_partner() {
     );
     let lease = state.progress.lease;
     assert_eq!((lease.epoch, lease.holder), (LeaseEpoch(2), None));
+}
+
+#[test]
+fn second_exclusion_is_proposed_while_the_first_is_uncommitted_and_both_are_retried() {
+    // Node 3 never starts.
+    let mut cluster = Cluster::start_with_catalog(build_catalog(4, 4, 1, 40));
+    let list_proposals = |cluster: &mut Cluster| {
+        cluster.run_millis(6000);
+        let proposals = cluster.exclusions.drain(..).filter(|it| it.0 == FIRST);
+        Vec::from_iter(proposals.map(|it| Vec::from_iter(it.1.iter().map(|entry| entry.0))))
+    };
+    assert_eq!(list_proposals(&mut cluster), [[NodeId(3)]]);
+    cluster.isolate_nodes(&[ABSENT]);
+    assert_eq!(list_proposals(&mut cluster), [[ABSENT]]);
+    for _ in 0..2 {
+        cluster.nodes[0].handle_completion(cluster.now, Completion::ChangeAdmission);
+    }
+    assert_eq!(list_proposals(&mut cluster)[0], [ABSENT, NodeId(3)]);
 }
 
 /// Returns the responses to a peer with a new `generation`, before and after the sync that stores it.

@@ -33,6 +33,8 @@ pub(super) struct Cluster {
     pub(super) events: Vec<(NodeId, Event)>,
     /// The actions that need the store, which only a test completes.
     pub(super) store_actions: Vec<(NodeId, Action)>,
+    /// The author and the nodes of each proposed exclusion.
+    pub(super) exclusions: Vec<(NodeId, Vec<(NodeId, Generation)>)>,
     isolated_nodes: BTreeSet<NodeId>,
     /// The session of each (client, server) pair of nodes.
     links: BTreeMap<(NodeId, NodeId), SessionId>,
@@ -87,6 +89,7 @@ impl Cluster {
             held_reads: BTreeMap::new(),
             events: Vec::new(),
             store_actions: Vec::new(),
+            exclusions: Vec::new(),
             isolated_nodes: BTreeSet::new(),
             links: BTreeMap::new(),
             sessions: Vec::new(),
@@ -284,6 +287,7 @@ impl Cluster {
                         process.handle_completion(now, Completion::Read { task, result });
                     }
                     Action::ReopenSessions(_) => self.close_links(node),
+                    Action::ExcludeNodes(nodes) => self.exclusions.push((node, nodes)),
                     Action::RecordEvent(event) => self.events.push((node, event)),
                     Action::Upload { .. } | Action::Archive { .. } => {
                         self.store_actions.push((node, action))

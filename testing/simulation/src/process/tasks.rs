@@ -195,7 +195,15 @@ pub(super) fn build_completion(request: &StoreRequest, reply: StoreReply) -> Opt
             segment,
             outcome,
         }),
-        (StoreRequest::CommitChanges(_), _) => Some(Completion::ChangeAdmission),
+        // The drivers of replacements and expiries commit too, without an action of the node.
+        (StoreRequest::CommitChanges(changes), _) => matches!(
+            changes.first(),
+            Some(Change::ChangeAdmission {
+                change: AdmissionChange::Exclude { .. } | AdmissionChange::Admit { .. },
+                ..
+            })
+        )
+        .then_some(Completion::ChangeAdmission),
         (StoreRequest::Probe, _) => Some(Completion::ProbeStore {
             is_writable: is_success,
         }),
