@@ -1,21 +1,31 @@
-# On a saturated machine, catalog commits slow to one a second after restarts (open)
+# On a saturated machine, catalog commits slowed to one a second after restarts
 
-**Found by** `scenarios/upgrade.toml`, while other builds kept 32 cores at a load of 50 to 280.
+**Found by** `scenarios/upgrade.toml`, while other builds kept 32 cores at a load of 50 to 280. Three of six runs failed. In one, a rebooted node needed 28 s to register, and 82 commits were late by
+up to 20 s. In two, the scenario's creations fell minutes behind. The store's log showed three to five nodes that tried each version, most from an outdated one.
 
-**Symptom.** Three of six runs from 0.5.0 or 0.6.0 to this release failed. In one, a rebooted node needed 28 s to register, a peer's restart followed, and 82 commits were late by up to 20 s.
-In the two at the highest load, the scenario's creations fell minutes behind.
+**Reproduction.** That scenario with one binary for both releases, on two cores beside six or seven busy loops of the nodes' priority, and a build that logs each step of a commit.
 
-| Run | Load | Result |
+| Cause | Evidence | Fix |
 |---|---|---|
-| From 0.6.0, before most fixes | 110 | Passed |
-| From 0.5.0 and from 0.6.0, side by side | 100 to 280 | Both failed: 261 and 264 timelines were never created |
-| From 0.6.0 | 40 to 130 | Passed, with creations 78 s behind |
-| From 0.6.0, beside the next row | 50 to 60 | Failed: 82 late commits |
-| 0.6.0 alone, for comparison | 50 to 60 | Passed, with one creation waiting about a minute |
+| The catalog shared a log node's main thread with uploads, comparisons and the lookups that verify its peers' objects. A runtime polls its tasks in turn, so each of a commit's many steps waited for all of them. | After a rack's power loss, one committer took 3.2 s from its check of the predecessor to its PUT, at 25 ms for each request. It applied its own exclusion 5 s after a page server had stored it. Page servers committed in 0.3 s meanwhile. | Those tasks have a thread and connections of their own. |
+| Each caller chose a committer by its own timeouts, and returned to the first, however slow | Four committers had proposals at once | Callers prefer the author of the last batch, which its id names. The fastest node wins a race, and so keeps the work. |
+| A loser raced again, and found its loss only after three reads | PUTs of versions that were five behind | A race ends when the winner's batch arrives by any path, and the loser passes its proposals to the winner. |
+| A node's count of lost races ended only with a win. After two lost hedges, each further one paused the winner for up to 2 s, although the loser had nothing left to commit. | By reading | The count is for each proposal. |
 
-**What the store's log shows.** One committer stores about ten batches a second until a node loses power. Then three to five nodes try each version, most from an outdated one, and about one
-batch a second succeeds, for over a minute. The run of 0.6.0 alone has the same pattern, so the fixes did not introduce it. Whether they make it likelier is not measured.
-It probably also explains the slow exclusions and the one failure of this scenario that [earlier](history-check-0.6.0.md) [checks](release-checks-0.6.0.md) saw under load.
+Milliseconds from a proposal until its author has the outcome. Each pair ran side by side, on a machine with a load of 170 to 320 from other work.
 
-**Open.** No fix has been tried. Callers turn to another committer after a timeout, and nothing seems to bring them back to one. It has no test of its own, because it has shown only on a saturated machine.
-Running the upgrade alone in CI was tried, and undone: a model reviewer found that it hides the bug.
+| Build | Busy loops | Batches; lost races | Client, p50 / p99 | Registrations, exclusions and admissions, p50 / maximum | Other changes of nodes, p50 / p99 |
+|---|---|---|---|---|---|
+| Before | 6 | 441; 83 | 361 / 2,622 | 644 / 3,132 | 529 / 3,487 |
+| All but the thread | 6 | 457; 43 | 460 / 4,099 | 1,091 / 7,443 | 620 / 5,500 |
+| Before | 7 | 415; 93 | 254 / 5,199 | 803 / 4,324 | 473 / 12,278 |
+| All fixes | 7 | 666; 27 | 319 / 1,659 | 662 / 1,411 | 432 / 2,667 |
+
+The third row's low median for the client comes from its backlog, which it committed after the load. In the faults it stored 1.0 to 3.0 batches a second, and the last row 2.0 to 4.1.
+
+**A wrong guess** was that the races were the whole cause. Their fixes halved the lost races, and shortened nothing: the races were mostly a symptom of the slow thread.
+
+**Cost.** One more thread in each node, and a second pool of connections to the store. A page server can stay the committer for 64 versions or more, and reads the tombstone archive from the store.
+
+**Tests.** `callers_prefer_the_committer_that_has_written_the_last_batch`, `race_is_lost_as_soon_as_the_winner_arrives`, `only_the_second_loss_of_one_proposal_pauses_the_winner`,
+`committer_that_loses_every_race_passes_its_proposals_to_the_winner`, `store_task_uses_no_connection_of_another_thread`.

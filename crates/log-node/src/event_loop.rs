@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Sleep;
@@ -22,7 +23,7 @@ use walbroker_log_node_core::{
 };
 use walbroker_log_store::StoreError;
 use walbroker_proto::log::{BatchItem, ServerEvent, SessionServer};
-use walbroker_remote_store::CatalogClient;
+use walbroker_remote_store::{CatalogClient, get_store_task_runtime};
 use walbroker_service::{Inspection, ObjectVerifier, ServiceContext};
 
 use crate::LogNodeSettings;
@@ -439,9 +440,11 @@ impl EventLoop {
                         .delete_tails(self.cache_directory.clone()),
                 );
             }
-            Action::ExcludeNodes(nodes) => self.start_task(|storage| storage.exclude_nodes(nodes)),
+            Action::ExcludeNodes(nodes) => {
+                self.start_task_on(&Handle::current(), |storage| storage.exclude_nodes(nodes))
+            }
             Action::AdmitNode(generation) => {
-                self.start_task(|storage| storage.admit_node(generation))
+                self.start_task_on(&Handle::current(), |storage| storage.admit_node(generation))
             }
             Action::ReopenSessions(sessions) => {
                 tracing::info!("returning from an exclusion");
@@ -487,8 +490,16 @@ impl EventLoop {
         &mut self,
         create_task: impl FnOnce(Storage) -> F,
     ) {
+        self.start_task_on(get_store_task_runtime(), create_task)
+    }
+
+    fn start_task_on<F: Future<Output = Completion> + Send + 'static>(
+        &mut self,
+        runtime: &Handle,
+        create_task: impl FnOnce(Storage) -> F,
+    ) {
         let task = create_task(self.storage.clone());
-        self.tasks.spawn(task.map(|completion| vec![completion]));
+        (self.tasks).spawn_on(task.map(|completion| vec![completion]), runtime);
     }
 
     fn start_read_batch(&mut self) {

@@ -17,6 +17,8 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::task_runtime::is_task_thread;
+
 /// Each request needs its own connection or file, and a log node exits if none is left for a log file.
 const DESCRIPTORS_PER_REQUEST: u64 = 8;
 
@@ -90,7 +92,7 @@ impl HttpConnector for ConnectionPools {
         Ok(HttpClient::new(ConnectionPool {
             pools: self.clone(),
             options,
-            client: Mutex::new((self.times.lock().reset_time, client)),
+            clients: [Some((self.times.lock().reset_time, client)), None].map(Mutex::new),
         }))
     }
 }
@@ -99,21 +101,21 @@ impl HttpConnector for ConnectionPools {
 struct ConnectionPool {
     pools: ConnectionPools,
     options: ClientOptions,
-    /// With the `reset_time` at which it was created.
-    client: Mutex<(Instant, HttpClient)>,
+    /// Each with the `reset_time` at which it was created. A connection runs on the thread that has
+    /// opened it, so the second serves only [`is_task_thread`].
+    clients: [Mutex<Option<(Instant, HttpClient)>>; 2],
 }
 
 impl ConnectionPool {
     fn get_client(&self) -> object_store::Result<HttpClient> {
-        let mut client = self.client.lock();
+        let mut entry = self.clients[usize::from(is_task_thread())].lock();
         let reset_time = self.pools.times.lock().reset_time;
-        if client.0 != reset_time {
-            *client = (
-                reset_time,
-                ReqwestConnector::default().connect(&self.options)?,
-            );
+        if let Some((_, client)) = entry.as_ref().filter(|(time, _)| *time == reset_time) {
+            return Ok(client.clone());
         }
-        Ok(client.1.clone())
+        let client = ReqwestConnector::default().connect(&self.options)?;
+        *entry = Some((reset_time, client.clone()));
+        Ok(client)
     }
 }
 
@@ -146,7 +148,7 @@ mod tests {
 
     use super::*;
     use crate::mock_store::build_mock_settings;
-    use crate::{RemoteStore, StoreError, StoreSettings};
+    use crate::{RemoteStore, StoreError, StoreSettings, get_store_task_runtime};
 
     #[tokio::test(start_paused = true)]
     async fn timeout_keeps_connections_that_have_served_a_later_request() {
@@ -238,6 +240,30 @@ mod tests {
         for result in results.await {
             assert_eq!(result.unwrap().data, "data");
         }
+    }
+
+    #[tokio::test]
+    async fn store_task_uses_no_connection_of_another_thread() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = RemoteStore::open(&build_mock_settings(&listener)).unwrap();
+        let read = async move || store.read_object("key").await.unwrap();
+        // Each request must open a connection, although the earlier one is idle.
+        let mut sockets = Vec::new();
+        for runtime in [&tokio::runtime::Handle::current(), get_store_task_runtime()] {
+            let read = read.clone();
+            let task = runtime.spawn(async move { read().await });
+            let accept = tokio::time::timeout(Duration::from_secs(60), listener.accept());
+            let mut socket = accept.await.expect("no connection was opened").unwrap().0;
+            _ = socket.read(&mut [0; 4096]).await.unwrap();
+            let response = b"HTTP/1.1 404 \r\ncontent-length: 0\r\n\r\n";
+            socket.write_all(response).await.unwrap();
+            assert_eq!(task.await.unwrap(), None);
+            sockets.push(socket);
+        }
+        assert!(
+            sockets[0].try_read(&mut [0]).is_err(),
+            "it got a second request"
+        );
     }
 
     #[tokio::test]

@@ -77,6 +77,7 @@ cfg_if::cfg_if! {
         mod store_times;
         mod suspension;
         mod tails;
+        mod task_runtime;
         mod time_windows;
         mod timeline_reads;
         mod upload_checksums;
@@ -100,6 +101,7 @@ cfg_if::cfg_if! {
         pub use store_times::ClockReading;
         pub use suspension::Suspension;
         pub use tails::TailExtents;
+        pub use task_runtime::get_store_task_runtime;
         pub use timeline_reads::StoredLog;
         pub use write_counter::SavedCounter;
     }

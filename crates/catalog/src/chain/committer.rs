@@ -3,6 +3,7 @@
 //! A commit first finds the head in the store. The conditional create then shows that the head was
 //! the latest version, so no answer rests on the absence of a batch.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ const MAX_SMALL_CHANGE_COUNT: usize = 1024;
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const FAILURE_PAUSE: Duration = Duration::from_secs(5);
 /// The loser of a race first reads the winner's batch, so it loses to a busy committer indefinitely.
-/// After this many losses in a row, it asks the others to pause.
+/// Once one proposal has lost this many races, it asks the others to pause.
 const MAX_LOSS_COUNT: u32 = 2;
 /// A pause lasts for this many times the duration of the last commit, unless another batch appears.
 const CONTENTION_PAUSE_FACTOR: u32 = 3;
@@ -92,8 +93,8 @@ pub(super) struct Committer {
     /// Those that wait for verification, each with its deadline.
     answers: Vec<(Answers, Instant)>,
     failure_time: Option<Instant>,
-    /// The races that this process has lost since it last won.
-    loss_count: u32,
+    /// For the proposals of the last lost race, by id, how many races each has lost in a row.
+    loss_counts: BTreeMap<u128, u32>,
     /// The version of this process's last batch, when its commit has ended, and how long it took.
     last_win: Option<(CatalogVersion, Instant, Duration)>,
     /// [`ChainLog::contended_version`] at the end of the last pause.
@@ -149,6 +150,14 @@ impl Committer {
             }
             log.apply_pending_batches(log.get_last_version());
         }
+        // The reply to a lost create takes several reads, while the relay may already have the winner.
+        if let Some((Stage::Creating(answers), _)) = &mut self.stage
+            && !answers.results.is_empty()
+            && (log.find_batch_id(answers.version)).is_some_and(|id| Some(id) != answers.id)
+        {
+            let (version, results) = (answers.version, std::mem::take(&mut answers.results));
+            self.record_loss(log, version, results);
+        }
         match log.get_pending_time() {
             None if self.stage.is_none() && !self.is_yielding(now, log) => {
                 self.start_commit(now, log)
@@ -160,6 +169,23 @@ impl Committer {
             _ => {}
         }
         self.release_answers(now, log);
+    }
+
+    /// Returns the proposals of `results`, whose batch has lost `version`, to their callers.
+    fn record_loss(
+        &mut self,
+        log: &mut ChainLog,
+        version: CatalogVersion,
+        results: Vec<(Waiter, CommitResult)>,
+    ) {
+        let count_losses = |id| (id, self.loss_counts.get(&id).unwrap_or(&0) + 1);
+        let ids = results.iter().map(|(waiter, _)| waiter.proposal.id);
+        self.loss_counts = ids.map(count_losses).collect();
+        if (self.loss_counts.values()).any(|&count| count >= MAX_LOSS_COUNT) {
+            log.contended_version = log.contended_version.max(version);
+        }
+        let waiters = results.into_iter().map(|(waiter, _)| waiter);
+        answer_waiters(log, waiters, &Ok(None));
     }
 
     /// Returns whether the process leaves the next version to a committer that has lost to it.
@@ -314,7 +340,9 @@ impl Committer {
             id,
             results,
         };
-        if is_needed {
+        if is_needed && log.get_last_version() >= version {
+            self.record_loss(log, version, answers.results);
+        } else if is_needed {
             let needs_read_back = answers.has_unverified_waiter();
             self.stage = Some((Stage::Creating(answers), start_time));
             log.actions.push(ChainAction::Create {
@@ -341,15 +369,15 @@ impl Committer {
             Ok(id)
         });
         self.failure_time = winner_id.is_err().then_some(now);
-        if winner_id != Ok(answers.id) {
-            self.loss_count += u32::from(winner_id.is_ok());
-            if winner_id.is_ok() && self.loss_count >= MAX_LOSS_COUNT {
-                log.contended_version = log.contended_version.max(answers.version);
+        match winner_id {
+            Err(error) => {
+                let waiters = answers.results.into_iter().map(|(waiter, _)| waiter);
+                return answer_waiters(log, waiters, &Err(error));
             }
-            let waiters = answers.results.into_iter().map(|(waiter, _)| waiter);
-            return answer_waiters(log, waiters, &winner_id.map(|_| None));
+            Ok(id) if id == answers.id => self.loss_counts.clear(),
+            Ok(_) if answers.results.is_empty() => return,
+            Ok(_) => return self.record_loss(log, answers.version, answers.results),
         }
-        self.loss_count = 0;
         self.last_win = Some((answers.version, now, now - start_time));
         if answers.has_unverified_waiter() {
             log.apply_pending_batches(answers.version);
@@ -432,4 +460,83 @@ fn iter_checked_timelines(proposal: &Proposal) -> impl Iterator<Item = TimelineI
         .iter()
         .map(|request| request.id)
         .chain(changed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chain::CatalogChain;
+    use crate::testing::build_catalog;
+
+    const NOW: Instant = Instant::ZERO;
+
+    /// Returns a chain that has requested the inputs for the proposal `id`.
+    fn start_proposal(mut chain: CatalogChain, id: u128) -> CatalogChain {
+        let proposal = Proposal {
+            id,
+            base_version: chain.get_head().get_version(),
+            ..Proposal::default()
+        };
+        chain.add_proposal(0, proposal.into());
+        chain.poll_actions(NOW);
+        chain
+    }
+
+    fn create_chain() -> CatalogChain {
+        let mut head = build_catalog(3, 3, 0, 0);
+        head.batch_id = Some(0.into());
+        CatalogChain::new(NOW, head.into(), 0, None)
+    }
+
+    fn build_winner(chain: &CatalogChain) -> StoredBatch {
+        let mut batch = chain.get_head().plan_batch([]).unwrap();
+        batch.id = Some((u128::MAX - u128::from(batch.version.0)).into());
+        StoredBatch {
+            batch: batch.into(),
+            encoded: Default::default(),
+        }
+    }
+
+    /// Returns whether the next actions create a batch, and whether they report a lost race.
+    fn poll_commit(chain: &mut CatalogChain) -> (bool, bool) {
+        let actions = chain.poll_actions(NOW);
+        (
+            (actions.iter()).any(|action| matches!(action, ChainAction::Create { .. })),
+            (actions.iter()).any(|action| matches!(action, ChainAction::Decided(_, Ok(None)))),
+        )
+    }
+
+    #[test]
+    fn only_the_second_loss_of_one_proposal_pauses_the_winner() {
+        let mut chain = create_chain();
+        for (id, expects_pause) in [(1, false), (2, false), (3, false), (3, true)] {
+            chain = start_proposal(chain, id);
+            chain.handle_commit_inputs(NOW, Some(CommitInputs::default()));
+            chain.handle_creation(NOW, Some(build_winner(&chain)));
+            assert_eq!(poll_commit(&mut chain), (true, true));
+            assert_eq!(chain.log.contended_version.0 > 0, expects_pause, "{id}");
+        }
+    }
+
+    #[test]
+    fn race_is_lost_as_soon_as_the_winner_arrives() {
+        for has_started_creation in [false, true] {
+            let mut chain = start_proposal(create_chain(), 1);
+            let winner = build_winner(&chain);
+            if has_started_creation {
+                chain.handle_commit_inputs(NOW, Some(CommitInputs::default()));
+                assert_eq!(poll_commit(&mut chain), (true, false));
+            }
+            chain.log.accept_stored_batch(NOW, winner.clone()).unwrap();
+            if !has_started_creation {
+                chain.handle_commit_inputs(NOW, Some(CommitInputs::default()));
+            }
+            assert_eq!(poll_commit(&mut chain), (false, true));
+            if has_started_creation {
+                chain.handle_creation(NOW, Some(winner));
+            }
+            assert_eq!(poll_commit(&mut chain), (false, false));
+            assert!(!chain.committer.is_busy());
+        }
+    }
 }

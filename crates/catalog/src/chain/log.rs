@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use walbroker_core::{BatchId, CatalogVersion, Instant, NodeId};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ChainAction, StoredBatch};
+use crate::relay::{get_author, hash_node};
 use crate::{Batch, BatchError, Catalog, CatalogPosition};
 
 /// A process that is further behind its peers reads the store.
@@ -337,12 +337,6 @@ impl ChainLog {
     }
 }
 
-fn hash_node(node: NodeId) -> u64 {
-    xxh3_64(&node.0.to_le_bytes())
-}
-
 fn has_author(batch: &Batch, author: u64) -> bool {
-    batch
-        .id
-        .is_some_and(|id| u128::from(id) >> 64 == u128::from(author))
+    batch.id.map(get_author) == Some(author)
 }

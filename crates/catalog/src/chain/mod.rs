@@ -186,6 +186,11 @@ impl CatalogChain {
         self.log.find_batch_id(version)
     }
 
+    /// Returns the id of the last batch, which may be pending.
+    pub fn get_last_batch_id(&self) -> Option<BatchId> {
+        self.log.find_batch_id(self.log.get_last_version())
+    }
+
     /// Returns the latest version that is known to exist, which the head may still lack.
     pub fn get_known_version(&self) -> CatalogVersion {
         let version = self

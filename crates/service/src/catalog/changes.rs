@@ -7,11 +7,13 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 use walbroker_catalog::Proposal;
+use walbroker_catalog::chain::CatalogChain;
 use walbroker_core::FormatLevel;
 use walbroker_proto::v1::{ChangeCatalogRequest, ChangeCatalogResponse};
 use walbroker_remote_store::{CatalogFollower, CommitOutcome, StoreError, encode_batch_for_reader};
 
 use super::parts::split_change_response;
+use super::relay::Committers;
 use super::{CatalogService, ResponseStream};
 
 /// The limit on the changes that wait at one node.
@@ -26,7 +28,7 @@ pub(super) enum ChangeRoute {
     Public,
     /// To the fleet's committer, with the batch in the response, at no higher level than this.
     Forwarded(FormatLevel),
-    /// Like `Forwarded`, but to the store, for a caller that follows the chain itself.
+    /// Like `Forwarded`, but to the store or the winner of a race for it, for a caller that follows the chain itself.
     Local(FormatLevel),
 }
 
@@ -55,9 +57,10 @@ impl CatalogService {
             Status::resource_exhausted(format!("{MAX_PROPOSAL_COUNT} changes are waiting"))
         })?;
         let (proposal, follower) = (Arc::new(request.try_into()?), self.follower.clone());
+        let committers = self.committers.clone();
         let result = async move {
             let _permit = permit;
-            let outcome = commit_proposal(&follower, &proposal, route).await;
+            let outcome = commit_proposal(&follower, &committers, &proposal, route).await;
             Ok::<_, Status>(create_response(
                 &outcome.map_err(convert_error)?,
                 &proposal,
@@ -95,15 +98,24 @@ async fn wait_for_progress(follower: &CatalogFollower) {
 
 async fn commit_proposal(
     follower: &Arc<CatalogFollower>,
+    committers: &Committers,
     proposal: &Arc<Proposal>,
     route: ChangeRoute,
 ) -> Result<CommitOutcome, StoreError> {
     if !matches!(route, ChangeRoute::Local(_)) {
         return follower.submit_proposal(proposal.clone()).await;
     }
-    // The fleet's committer does not back off: its competitors do, and then send it their changes.
     loop {
         if let Some(outcome) = follower.attempt_commit(proposal.clone()).await? {
+            return Ok(outcome);
+        }
+        // The winner starts its next commit first, so another race would most likely be lost too.
+        let last_id = (follower.query_chain(CatalogChain::get_last_batch_id)).await?;
+        let head = follower.get_head();
+        if let Some(winner) = last_id.and_then(|id| head.find_committer(id))
+            && Some(winner.id) != follower.get_node()
+            && let Some(outcome) = (committers.send_proposal(&head, vec![winner], proposal)).await
+        {
             return Ok(outcome);
         }
     }

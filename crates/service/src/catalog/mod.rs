@@ -30,7 +30,7 @@ use walbroker_remote_store::{CatalogClient, CatalogFollower, StoreSettings};
 use self::changes::{ChangeRoute, MAX_PROPOSAL_COUNT};
 use self::encoder::UpdateEncoder;
 use self::link::{ChainLink, receive_update};
-use self::relay::connect_catalog_relay;
+use self::relay::{Committers, connect_catalog_relay};
 
 type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -50,6 +50,7 @@ pub fn add_catalog_services(
     let follower = catalog.find_follower().expect("a node has the store");
     let service = Arc::new(CatalogService {
         follower: follower.clone(),
+        committers: Arc::new(Committers::new(transport, store)),
         transport: transport.clone(),
         store: store.format_name(),
         encoder: Arc::default(),
@@ -81,6 +82,7 @@ pub fn add_catalog_services(
 
 struct CatalogService {
     follower: Arc<CatalogFollower>,
+    committers: Arc<Committers>,
     transport: Transport,
     store: String,
     encoder: Arc<UpdateEncoder>,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
-use walbroker_catalog::{Catalog, Proposal, RELAY_RING_COUNT};
+use walbroker_catalog::{Catalog, NodeSpec, Proposal, RELAY_RING_COUNT};
 use walbroker_client::internal::{NodeCaller, Target};
 use walbroker_core::{Backoff, NodeId};
 use walbroker_proto::Transport;
@@ -40,11 +40,7 @@ pub(super) fn connect_catalog_relay(
     let Some(follower) = catalog.find_follower().cloned() else {
         return;
     };
-    let committers = Committers {
-        caller: NodeCaller::new(transport.clone()),
-        store: store.format_name(),
-    };
-    follower.set_committers(Box::new(committers), node);
+    follower.set_committers(Box::new(Committers::new(transport, store)), node);
     let relay = Relay {
         follower,
         transport: transport.clone(),
@@ -61,9 +57,35 @@ pub(super) fn connect_catalog_relay(
     });
 }
 
-struct Committers {
+pub(super) struct Committers {
     caller: NodeCaller,
     store: String,
+}
+
+impl Committers {
+    pub(super) fn new(transport: &Transport, store: &StoreSettings) -> Self {
+        Self {
+            caller: NodeCaller::new(transport.clone()),
+            store: store.format_name(),
+        }
+    }
+
+    /// Returns `None` unless one of `nodes` has an outcome.
+    pub(super) async fn send_proposal(
+        &self,
+        catalog: &Catalog,
+        nodes: Vec<&NodeSpec>,
+        proposal: &Proposal,
+    ) -> Option<CommitOutcome> {
+        let targets = Vec::from_iter(nodes.into_iter().map(Target::from));
+        let destination = (catalog.get_cluster_id(), self.store.as_str());
+        let call = self
+            .caller
+            .send_proposal(&targets, destination, proposal, RESULT_TIMEOUT);
+        call.await
+            .inspect_err(|status| tracing::debug!(cause = status.message(), "committing directly"))
+            .ok()
+    }
 }
 
 impl CatalogCommitters for Committers {
@@ -72,18 +94,7 @@ impl CatalogCommitters for Committers {
         catalog: &'a Catalog,
         proposal: &'a Proposal,
     ) -> BoxFuture<'a, Option<CommitOutcome>> {
-        Box::pin(async move {
-            let targets = Vec::from_iter(catalog.list_committers().into_iter().map(Target::from));
-            let destination = (catalog.get_cluster_id(), self.store.as_str());
-            let call = self
-                .caller
-                .send_proposal(&targets, destination, proposal, RESULT_TIMEOUT);
-            call.await
-                .inspect_err(|status| {
-                    tracing::debug!(cause = status.message(), "committing directly")
-                })
-                .ok()
-        })
+        Box::pin(self.send_proposal(catalog, catalog.list_committers(), proposal))
     }
 }
 

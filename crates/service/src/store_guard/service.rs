@@ -7,7 +7,7 @@ use walbroker_core::store_verification::ObjectDigest;
 use walbroker_proto::Identity;
 use walbroker_proto::v1::object_verification_server::ObjectVerification;
 use walbroker_proto::v1::{VerifyObjectRequest, VerifyObjectResponse};
-use walbroker_remote_store::ObjectReference;
+use walbroker_remote_store::{ObjectReference, get_store_task_runtime};
 
 use super::ObjectVerifier;
 
@@ -56,7 +56,7 @@ impl ObjectVerification for ObjectVerifier {
         let store = self.catalog.get_store().clone();
         let is_trusted = self.is_trusted() && !store.get_suspension().is_active();
         // The caller cancels after another verifier's answer, and a cancelled GET closes its connection.
-        let lookup = tokio::spawn({
+        let lookup = get_store_task_runtime().spawn({
             let (store, object) = (store.clone(), object.clone());
             async move {
                 store

@@ -1,5 +1,6 @@
 //! The catalog through the nodes.
 
+mod committers;
 pub mod fixture;
 mod isolation;
 mod large_listings;
@@ -25,6 +26,7 @@ use walbroker_proto::v1::{
 use walbroker_proto::{Identity, Transport};
 use walbroker_remote_store::{CatalogScope, RemoteStore, StoreError, StoreSettings};
 
+use self::committers::move_commits_to_first_node;
 use self::fixture::{Fixture, write_page};
 use crate::support::{
     TestCluster, build_command, create_timelines, expect_failure, expect_success, wait_until,
@@ -137,6 +139,7 @@ async fn client_holds_only_its_timelines_and_follows_them_after_its_node_freezes
     assert_eq!(catalog.get_catalog().get_timeline_count(), 1);
 
     // Node 1 is also the fleet's committer.
+    move_commits_to_first_node(&fixture).await;
     let frozen = NodeName::LogNode(NodeId(1));
     fixture
         .cluster
@@ -179,6 +182,7 @@ async fn concurrent_changes_share_commits_and_apply_once_although_replies_are_lo
     let addresses = fixture.cluster.get_log_node_addresses();
     let client = fixture.connect_to_nodes(Identity::Admin, &addresses).await;
     let catalog = client.get_catalog_client();
+    move_commits_to_first_node(&fixture).await;
     let base_version = catalog.refresh_catalog().await.unwrap().get_version().0;
     fixture.set_store_latency(Duration::from_millis(50));
     for fault in [
