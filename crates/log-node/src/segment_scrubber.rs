@@ -215,6 +215,7 @@ impl SegmentScrubber {
             };
             queue.pop();
             if is_missing {
+                self.catalog.get_store().get_suspension().request_check();
                 self.suspected.push(entry);
             } else if !entry.range.is_empty() {
                 queue.push(entry);

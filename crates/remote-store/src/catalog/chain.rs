@@ -83,6 +83,23 @@ impl RemoteStore {
         }
     }
 
+    /// Like [`Self::check_catalog_position`], but also requires the batch before `position`. A PUT that
+    /// is in flight during a restore stores its batch beyond the end of the restored chain.
+    pub async fn check_chain_end(&self, position: CatalogPosition) -> Result<(), StoreError> {
+        let predecessor = (position.version.0 > 1).then(|| {
+            self.check_catalog_position(CatalogPosition {
+                version: CatalogVersion(position.version.0 - 1),
+                batch_id: None,
+                ..position
+            })
+        });
+        let (result, predecessor_result) = tokio::join!(
+            self.check_catalog_position(position),
+            OptionFuture::from(predecessor)
+        );
+        result.and(predecessor_result.unwrap_or(Ok(())))
+    }
+
     /// Returns whether the stored batch matches `position`. `None` rests on one 404.
     pub async fn find_catalog_position(
         &self,
@@ -183,7 +200,7 @@ impl RemoteStore {
         position: CatalogPosition,
         hedger: &RequestHedger,
     ) -> Result<(), StoreError> {
-        let check = |store: Self| async move { store.check_catalog_position(position).await };
+        let check = |store: Self| async move { store.check_chain_end(position).await };
         tokio::try_join!(
             self.send_hedged(Some(hedger), check),
             self.confirm_identity_hedged(Some(hedger))

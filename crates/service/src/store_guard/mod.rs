@@ -332,7 +332,7 @@ impl StoreGuard {
                 let position = verifier.catalog.get_catalog().get_position();
                 if store.get_suspension().take_check_request()
                     || (position != std::mem::replace(&mut checked_position, position)
-                        && store.check_catalog_position(position).await.is_err())
+                        && store.check_chain_end(position).await.is_err())
                 {
                     return;
                 }
@@ -400,10 +400,8 @@ impl StoreGuard {
             verified_counter.unwrap_or_else(|| rand::random_range(0..COUNTER_SLOT_COUNT));
         let position = self.verifier.catalog.get_catalog().get_position();
         // Only these two checks write nothing to a store that fails them.
-        let (position_result, identity_result) = tokio::join!(
-            store.check_catalog_position(position),
-            store.establish_identity()
-        );
+        let (position_result, identity_result) =
+            tokio::join!(store.check_chain_end(position), store.establish_identity());
         position_result.and(identity_result)?;
         let check_last = verified_counter.map(|counter| store.check_counter(node, counter));
         let (last_result, next_result) = tokio::join!(

@@ -28,12 +28,12 @@ use std::time::Duration;
 
 use walbroker_catalog::{CatalogError, TimelineRequest};
 use walbroker_client::Client;
-use walbroker_core::{Lsn, NodeId, SegmentIndex, TimelineId};
+use walbroker_core::{CatalogVersion, Lsn, NodeId, SegmentIndex, TimelineId};
 use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
 use walbroker_harness::store_service::{FaultRule, StoreFault, StoreService, StoreServiceSettings};
 use walbroker_local_cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 use walbroker_page_core::Record;
-use walbroker_remote_store::keys::{format_segment_key, format_segment_prefix};
+use walbroker_remote_store::keys::{format_batch_key, format_segment_key, format_segment_prefix};
 use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreSettings};
 
 use crate::support::{
@@ -432,6 +432,16 @@ async fn false_404s_never_shorten_a_loaded_catalog() {
 
 #[tokio::test]
 async fn restored_store_suspends_the_nodes_and_is_recovered_from_their_disks() {
+    restore_and_recover_store(false).await;
+}
+
+#[tokio::test]
+async fn restored_store_that_receives_the_last_batch_late_suspends_every_node() {
+    restore_and_recover_store(true).await;
+}
+
+/// With `has_late_batch`, the PUT of the catalog's last batch takes effect in the restored store.
+async fn restore_and_recover_store(has_late_batch: bool) {
     let (mut cluster, client, store) = start_cluster().await;
     let (mut trimmed, deleted) = (Log::create(&client).await, Log::create(&client).await);
     trimmed.extend_to(&client, 1).await;
@@ -456,6 +466,11 @@ async fn restored_store_suspends_the_nodes_and_is_recovered_from_their_disks() {
     retained.extend_to(&client, 2).await;
     retained.wait_for_segments(&client, false).await;
 
+    if has_late_batch {
+        let catalog = administrator.refresh_catalog().await.unwrap();
+        let key = format_batch_key(catalog.get_version());
+        std::fs::copy(store.join(&key), backup.join(&key)).unwrap();
+    }
     std::fs::rename(&store, cluster.get_directory().join("lost")).unwrap();
     std::fs::rename(&backup, &store).unwrap();
     // A read of a lost segment causes a check before the periodic one, unless it is cached.
@@ -477,6 +492,11 @@ async fn restored_store_suspends_the_nodes_and_is_recovered_from_their_disks() {
 
     // A fork that is as long as the lost history is refused too, even without the cache.
     let fork = copy_store(&cluster, &store, "fork").await;
+    // No commit can precede a late batch, which any run can have.
+    let paths = (1..100).map(|version| fork.join(format_batch_key(CatalogVersion(version))));
+    for path in paths.skip_while(|path| path.exists()) {
+        _ = std::fs::remove_file(path);
+    }
     for _ in 0..20 {
         let arguments = [
             "timeline",

@@ -6,7 +6,6 @@ use std::io::Write;
 use walbroker_catalog::Catalog;
 use walbroker_catalog::chain::{EPOCH_VERSION_COUNT, Epoch};
 use walbroker_client::ClientSettings;
-use walbroker_core::CatalogVersion;
 use walbroker_remote_store::keys::format_batch_key;
 use walbroker_remote_store::{decode_batch, encode_batch};
 
@@ -18,13 +17,13 @@ const PAUSED_SERVER: NodeName = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID
 const TRIGGER_VERSION: u64 = 9 * EPOCH_VERSION_COUNT;
 
 /// Extends the chain with empty batches up to `version`, beside paused nodes. Commits would sync each
-/// batch. No process reads the retained epochs below the snapshot, so their 131,000 files are omitted.
+/// batch. No process reads the retained epochs below the last two batches, so their 131,000 files are omitted.
 fn extend_chain(store: &Path, mut catalog: Catalog, version: u64) -> Catalog {
     while catalog.get_version().0 < version {
         let mut batch = catalog.plan_batch([]).unwrap();
         batch.id = Some(rand::random::<u128>().into());
         let path = store.join(format_batch_key(batch.version));
-        if batch.version.0 < EPOCH_VERSION_COUNT || batch.version.0 == version {
+        if batch.version.0 < EPOCH_VERSION_COUNT || batch.version.0 + 1 >= version {
             match File::create_new(&path) {
                 Ok(mut file) => file.write_all(&encode_batch(&batch)).unwrap(),
                 // A node has committed this version.
