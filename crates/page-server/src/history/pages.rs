@@ -76,7 +76,19 @@ impl History {
         let Some(inherited) = source.get_history().find_inherited_pages(lsn) else {
             return Ok(Arc::default());
         };
-        let base = self.get_delta(source, inherited.lsn, request).await?;
+        let base = match self.get_delta(source, inherited.lsn, request).await {
+            // The own changes up to `lsn` repeat the later records that this snapshot has.
+            Err(HistoryError::LostPastPages(timeline, exact_lsn))
+                if timeline == source.spec.id && exact_lsn <= lsn =>
+            {
+                let layers = Vec::from_iter(source.get_history().find_snapshot());
+                (self
+                    .read_layer_delta(source, layers, request.page_number)
+                    .await?)
+                    .into()
+            }
+            result => result?,
+        };
         let range = inherited.split_record_range;
         let get_tail = |range| self.get_tail(source, range, request.is_cache_only);
         if range.is_empty()

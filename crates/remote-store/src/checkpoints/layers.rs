@@ -337,9 +337,11 @@ impl LayerWriter {
 
     /// Stores the snapshot `layer` with the pages that `view` has at the later `position`. Repeating a patch is
     /// harmless, so the log from the layer's end on gives every page from that position on.
+    /// A branch's checkpoint has only its own changes, which overwrite the snapshot `inherited`.
     pub(super) async fn copy_checkpoint(
         &self,
         layer: Layer,
+        inherited: Option<StoredLayer>,
         view: &ShardView,
         position: ReplayPosition,
     ) -> Result<StoredLayer, StoreError> {
@@ -359,8 +361,16 @@ impl LayerWriter {
                 ..ReplayPosition::default()
             },
         };
-        let run = self.start_run(layer).copy_timelines(vec![copy]).await;
-        self.commit_run(layer, run, Some(position.lsn)).await
+        let exact_lsn = Some(position.lsn).max(inherited.as_ref().and_then(|it| it.1));
+        let write_run = async {
+            let run = self.start_run(layer).copy_timelines(vec![copy]).await?;
+            let Some(inherited) = inherited else {
+                return Ok(run);
+            };
+            let view = build_view(self.0.shard, &[inherited, StoredLayer(run.into(), None)]);
+            (self.start_run(layer).merge_runs(&view, || view.clone())).await
+        };
+        self.commit_run(layer, write_run.await, exact_lsn).await
     }
 
     /// Succeeds once log nodes have found every object of `stored` in their stores.

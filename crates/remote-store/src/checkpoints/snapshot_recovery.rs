@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
-use walbroker_catalog::{Catalog, ConsumerSpec, TimelineSpec};
+use walbroker_catalog::{Branch, Catalog, ConsumerSpec, TimelineSpec};
 use walbroker_core::{Lsn, NodeId, SegmentIndex, ShardId, TimelineId};
 use walbroker_page_core::{CheckpointView, Layer, PageHistory, RangeReplay};
 
@@ -82,10 +82,23 @@ impl RemoteStore {
 }
 
 /// An LSN from which the log gives the pages.
+#[derive(Clone)]
 struct Base {
     lsn: Lsn,
     /// `None` if no log below `lsn` has expired, or if an ancestor's snapshot has those pages.
     snapshot: Option<StoredLayer>,
+}
+
+impl Base {
+    fn from_log_start(lsn: Lsn) -> Self {
+        let snapshot = None;
+        Self { lsn, snapshot }
+    }
+
+    fn from_snapshot(layer: Layer, snapshot: Option<StoredLayer>) -> Option<Self> {
+        let lsn = layer.end_lsn;
+        snapshot.is_some().then_some(Self { lsn, snapshot })
+    }
 }
 
 struct ShardRecovery<'a> {
@@ -111,17 +124,9 @@ impl ShardRecovery<'_> {
             .find_log_start(spec, spec.id, start_lsn..expired_lsn)
             .await?
             == start_lsn
+            && let Some(base) = self.restore_first_base(spec).await?
         {
-            let base = match history.find_snapshot() {
-                Some(layer) => self.restore_snapshot(spec, layer).await?,
-                None => Some(Base {
-                    lsn: start_lsn,
-                    snapshot: None,
-                }),
-            };
-            if base.is_some() {
-                return Ok(base);
-            }
+            return Ok(Some(base));
         }
         if expired_lsn <= spec.start_lsn {
             return Ok(None);
@@ -132,13 +137,13 @@ impl ShardRecovery<'_> {
         {
             return Ok(Some(base));
         }
-        // No snapshot leads to the retained log. A branch's checkpoint lacks its inherited pages.
+        // No snapshot leads to the retained log.
         let base = self.find_base(layer).await?;
         let log_lsn = self
             .find_log_start(spec, spec.id, spec.start_lsn..expired_lsn)
             .await?;
         if base.as_ref().is_none_or(|base| base.lsn < log_lsn)
-            && self.catalog.get_branch(spec.id).is_none()
+            && let Some(inherited) = self.find_inherited_base(spec, base.clone()).await?
         {
             let load = || self.store.load_last_complete_view(self.shard);
             let view = self.checkpoint.get_or_try_init(load).await?;
@@ -148,20 +153,76 @@ impl ShardRecovery<'_> {
             {
                 let layer = history.locate_layer(None, lsn);
                 self.discard_incomplete_snapshot(layer).await?;
-                let snapshot = Some(self.writer.copy_checkpoint(layer, view, position).await?);
+                let copy = (self.writer).copy_checkpoint(layer, inherited.snapshot, view, position);
+                let snapshot = Some(copy.await?);
                 return Ok(Some(Base { lsn, snapshot }));
             }
         }
         // The pages end at a gap, and the log below it is their only copy.
-        let branch_base = (self.catalog.get_branch(spec.id)).map(|branch| Base {
-            lsn: branch.get_first_lsn(),
-            snapshot: None,
-        });
+        let branch = self.catalog.get_branch(spec.id);
+        let branch_base = branch.map(|branch| Base::from_log_start(branch.get_first_lsn()));
         let Some(base) = base.or(branch_base) else {
             return Ok(None);
         };
         let key = format_segment_key(spec.id, size.get_index(base.lsn.max(spec.start_lsn)));
         Ok((!self.store.confirm_absence(&key).await?).then_some(base))
+    }
+
+    /// Returns the pages that the checkpoint of `spec` lacks, or `None` if the store cannot give them.
+    /// `own_base` is the result of [`Self::find_base`] for `spec` itself.
+    async fn find_inherited_base(
+        &self,
+        spec: &TimelineSpec,
+        own_base: Option<Base>,
+    ) -> Result<Option<Base>, StoreError> {
+        let Some(Branch { fork_lsn, .. }) = self.catalog.get_branch(spec.id) else {
+            return Ok(Some(Base::from_log_start(spec.start_lsn)));
+        };
+        let base = match own_base {
+            Some(base) => Some(base),
+            None => self.restore_fork_snapshot(spec, fork_lsn).await?,
+        };
+        // The branch's replay skips a record that the fork splits, so the snapshot must have it.
+        Ok(base.filter(|base| {
+            (base.snapshot.as_ref()).is_none_or(|snapshot| {
+                snapshot.get_decoder().get_partial_record().len() as u64 <= base.lsn - fork_lsn
+            })
+        }))
+    }
+
+    /// Returns the exact pages of the branch `spec` at `fork_lsn`, from its inherited snapshot and log.
+    async fn restore_fork_snapshot(
+        &self,
+        spec: &TimelineSpec,
+        fork_lsn: Lsn,
+    ) -> Result<Option<Base>, StoreError> {
+        let history = PageHistory::new(self.catalog, spec);
+        let Some(base) = self.restore_first_base(spec).await? else {
+            return Ok(None);
+        };
+        let exact_lsn = base.snapshot.as_ref().and_then(StoredLayer::get_exact_lsn);
+        let first_layer = history.locate_layer(None, base.lsn);
+        if base.lsn > fork_lsn || exact_lsn.is_some_and(|lsn| !history.shares_log(first_layer, lsn))
+        {
+            return Ok(None);
+        } else if base.lsn == fork_lsn {
+            return Ok(Some(base));
+        }
+        let layer = history.locate_layer(None, fork_lsn);
+        let mut snapshot = self.store.load_complete_snapshot(self.shard, layer).await?;
+        if snapshot.is_none() {
+            snapshot = ignore_unreadable(self.build_snapshot(spec, base, layer).await)?;
+        }
+        Ok(Base::from_snapshot(layer, snapshot))
+    }
+
+    /// Returns the pages at the first readable LSN that `spec` has in the catalog.
+    async fn restore_first_base(&self, spec: &TimelineSpec) -> Result<Option<Base>, StoreError> {
+        let history = PageHistory::new(self.catalog, spec);
+        match history.find_snapshot() {
+            Some(layer) => self.restore_snapshot(spec, layer).await,
+            None => Ok(Some(Base::from_log_start(history.get_first_lsn()))),
+        }
     }
 
     /// Returns the snapshot `layer`, from the store or from an earlier one and the log, unless both lack a part.
@@ -178,13 +239,9 @@ impl ShardRecovery<'_> {
                 .await?
                 == base.lsn
         {
-            self.discard_incomplete_snapshot(layer).await?;
             snapshot = ignore_unreadable(self.build_snapshot(spec, base, layer).await)?;
         }
-        Ok(snapshot.map(|snapshot| Base {
-            lsn: layer.end_lsn,
-            snapshot: Some(snapshot),
-        }))
+        Ok(Base::from_snapshot(layer, snapshot))
     }
 
     /// Returns the highest complete snapshot of the timeline of `layer` up to its end, or else the start of that
@@ -199,19 +256,15 @@ impl ShardRecovery<'_> {
                 .store
                 .load_complete_snapshot(self.shard, candidate)
                 .await?;
-            if snapshot.is_some() {
-                let lsn = candidate.end_lsn;
-                return Ok(Some(Base { lsn, snapshot }));
+            if let Some(base) = Base::from_snapshot(candidate, snapshot) {
+                return Ok(Some(base));
             }
         }
         // A deleted timeline that has started later has no segment at LSN 0, and so no complete log from there.
         let author = self.catalog.get_timeline(layer.timeline);
         let lsn = author.map_or(Lsn(0), |author| author.start_lsn);
         let is_root = self.catalog.get_branch(layer.timeline).is_none();
-        Ok(is_root.then_some(Base {
-            lsn,
-            snapshot: None,
-        }))
+        Ok(is_root.then_some(Base::from_log_start(lsn)))
     }
 
     /// Returns the lowest LSN of `range` from which the store has every own segment of `timeline` up to its end.
@@ -266,20 +319,27 @@ impl ShardRecovery<'_> {
         Base { mut lsn, snapshot }: Base,
         layer: Layer,
     ) -> Result<StoredLayer, StoreError> {
+        self.discard_incomplete_snapshot(layer).await?;
         let (size, mut inputs) = (spec.segment_size, Vec::from_iter(snapshot));
+        let get_log = |timeline| self.store.get_stored_log(self.catalog, timeline, size);
         while lsn < layer.end_lsn {
             let aligned_lsn = Lsn((lsn.0 + 1).next_multiple_of(PageHistory::LAYER_BYTES));
-            let input = Layer {
-                start_lsn: Some(lsn),
-                end_lsn: aligned_lsn.min(layer.end_lsn),
-                ..layer
-            };
+            let input = PageHistory::new(self.catalog, spec)
+                .locate_layer(Some(lsn), aligned_lsn.min(layer.end_lsn));
             let decoder = inputs.last().map(StoredLayer::get_decoder);
             let mut replay = RangeReplay::new(decoder.unwrap_or_default(), lsn, lsn, None);
-            let read = (self.store).read_segment_range(layer.timeline, size, lsn..input.end_lsn);
-            replay.apply_chunk(&read.await?);
+            while lsn < input.end_lsn {
+                let segment = size.get_range(size.get_index(lsn));
+                let range = lsn..segment.end.min(input.end_lsn);
+                lsn = range.end;
+                // Only a fork lies inside a segment.
+                let chunk = match layer.end_lsn < segment.end {
+                    true => get_log(spec.id).read_partial_range(range).await?,
+                    false => get_log(layer.timeline).read_segment_range(range).await?,
+                };
+                replay.apply_chunk(&chunk);
+            }
             inputs.push(self.writer.write_layer(input, replay).await?);
-            lsn = input.end_lsn;
         }
         self.writer.merge_layers(layer, &inputs).await
     }

@@ -305,20 +305,85 @@ async fn past_page_is_read_while_an_upload_has_yet_to_store_its_checksums() {
     log.verify_past_pages(&client, to_lsn(1)).await;
 }
 
+/// Expires `logs` up to `segment_count` segments after a backup has copied all but `segments/`, and recovers it.
+async fn recover_expiry_in_key_order(
+    cluster: &mut TestCluster,
+    store: &Path,
+    logs: &[&Log],
+    segment_count: u64,
+) -> String {
+    let client = cluster.connect_client().await;
+    let backup = copy_store(cluster, store, "backup").await;
+    for log in logs {
+        expire_and_sweep(&client, store, log, segment_count).await;
+    }
+    cluster.stop_nodes().await.unwrap();
+    restore_directory(&store.join("segments"), &backup.join("segments")).unwrap();
+    restore_directory(&backup, store).unwrap();
+    recover_twice(cluster).await
+}
+
+/// The inherited pages come from the parent's partial segment, from the log of two ancestors above a
+/// snapshot, or from the branch's own earlier snapshot.
 #[tokio::test]
-async fn known_issue_backup_in_key_order_loses_the_pages_of_a_branch_that_expires_during_it() {
+async fn backup_in_key_order_keeps_the_pages_of_a_branch_that_expires_during_it() {
+    for (is_nested, has_own_snapshot) in [(false, false), (true, false), (false, true)] {
+        let (mut cluster, client, store) = start_cluster("200ms").await;
+        let mut parent = Log::create(&client, SEGMENT_BYTES).await;
+        parent.append_updates(&client, 4).await;
+        if is_nested {
+            parent.append_updates(&client, 14).await;
+            wait_for_checkpoint(&client, &parent).await;
+            expire_and_sweep(&client, &store, &parent, 1).await;
+            parent = parent.create_branch(&client, parent.get_end_lsn()).await;
+            parent.append_updates(&client, 8).await;
+        }
+        let mut branch = parent.create_branch(&client, parent.get_end_lsn()).await;
+        branch.append_updates(&client, 50).await;
+        wait_for_checkpoint(&client, &branch).await;
+        if has_own_snapshot {
+            expire_and_sweep(&client, &store, &branch, 2).await;
+        }
+        let report = recover_expiry_in_key_order(&mut cluster, &store, &[&branch], 5).await;
+        assert!(report.contains("no committed byte"), "{report}");
+        assert!(report.contains("past pages that are lost"), "{report}");
+
+        cluster.start_nodes().await.unwrap();
+        let client = &cluster.connect_client().await;
+        let checkpoint_lsn = branch.get_end_lsn();
+        parent.verify_pages(client).await;
+        branch.verify_pages(client).await;
+        for lsn in [to_lsn(5), to_lsn(5) + 100] {
+            verify_early_pages(client, &branch, lsn, true).await;
+        }
+        branch.append_updates(client, 30).await;
+        branch.verify_pages(client).await;
+        branch.verify_past_pages(client, checkpoint_lsn).await;
+        let child = branch.create_branch(client, checkpoint_lsn).await;
+        child.verify_pages(client).await;
+        delete_timeline(client, &child).await;
+        cluster.run_command(&["store", "verify"]).await;
+        let lsn = to_lsn(checkpoint_lsn.0 / SEGMENT_BYTES + 1);
+        branch.expire_log(client, lsn).await;
+        branch.verify_past_pages(client, lsn).await;
+        branch.verify_pages(client).await;
+    }
+}
+
+#[tokio::test]
+async fn known_issue_backup_in_key_order_loses_the_pages_of_a_branch_that_expires_with_its_parent()
+{
     let (mut cluster, client, store) = start_cluster("200ms").await;
     let mut parent = Log::create(&client, SEGMENT_BYTES).await;
     parent.append_updates(&client, 4).await;
     let mut branch = parent.create_branch(&client, parent.get_end_lsn()).await;
-    branch.append_updates(&client, 30).await;
-    wait_for_checkpoint(&client, &branch).await;
-    let backup = copy_store(&mut cluster, &store, "backup").await;
-    expire_and_sweep(&client, &store, &branch, 2).await;
-    cluster.stop_nodes().await.unwrap();
-    restore_directory(&store.join("segments"), &backup.join("segments")).unwrap();
-    restore_directory(&backup, &store).unwrap();
-    let report = recover_twice(&cluster).await;
+    for log in [&mut branch, &mut parent] {
+        log.append_updates(&client, 30).await;
+        wait_for_checkpoint(&client, log).await;
+    }
+    // A backup in key order copies the partial segment at the fork after its deletion too.
+    _ = std::fs::remove_dir_all(store.join("tails"));
+    let report = recover_expiry_in_key_order(&mut cluster, &store, &[&branch, &parent], 2).await;
     assert!(
         report.contains(&branch.id.to_string()) && !report.contains("no committed byte"),
         "known issue no longer shows: remove it from docs/known-issues.md and invert this test"
