@@ -12,6 +12,6 @@
 | Read the record with every upload | Rejected. It doubles the reads of the identity, and nodes of 0.6.0 would not do it. |
 
 - **Cost.** Twice the listings, and 75 s on Kubernetes. A refusal after the retirement leaves both stores read-only until the operator has copied the difference.
-- **Not covered.** An unreachable node that is paused, or cannot complete its check, for all of the 75 s can still upload to the retired store. `store verify` lists those segments, before the old bucket is deleted.
-  `known_issue_node_that_missed_the_retirement_uploads_to_the_retired_store` shows the upload with a node's store client, without the wait. In a resumed process, the overdue check races with that upload.
-- **Test.** `adoption_refuses_a_copy_that_lacks_a_write_from_just_after_the_retirement`.
+- **A paused node.** One that was also paused for all of the 75 s uploaded to the retired store, and trimmed, before its overdue check. A write now counts only if the record was read as writable at most
+  70 s before, so it has either reached the second comparison or counts for nothing. A node whose checks are on time sends no further request. That age is monotonic time, which a suspended virtual machine may not count.
+- **Tests.** `adoption_refuses_a_copy_that_lacks_a_write_from_just_after_the_retirement`, `upload_of_a_node_that_missed_the_retirement_does_not_count`.

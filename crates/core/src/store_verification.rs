@@ -11,6 +11,9 @@ use crate::links::HedgeSettings;
 
 /// The interval between the checks of a process whose last check has passed.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// No write counts unless a check has found the store writable within this time before. A process whose
+/// checks pass on time needs no further one.
+pub const MAX_IDENTITY_AGE: Duration = CHECK_INTERVAL.saturating_add(Duration::from_secs(10));
 /// The number of keys over which a node's write counter rotates. A late PUT can lower the current
 /// key only if it is this many checks old, which exceeds [`crate::storage::MAX_PUT_DELAY`].
 pub const COUNTER_SLOT_COUNT: u64 = 128;

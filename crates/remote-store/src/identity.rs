@@ -10,8 +10,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use backon::{ConstantBuilder, Retryable};
 use object_store::PutMode;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use walbroker_core::store_verification::MAX_IDENTITY_AGE;
 
 use crate::blocking::run_blocking;
 use crate::envelope::Envelope;
@@ -139,6 +142,8 @@ pub(crate) struct IdentityState {
     requirement: OnceLock<Option<StoreId>>,
     /// The first identity that has passed. The handle accepts no other.
     accepted: OnceLock<(StoreId, Marker, Fingerprint)>,
+    /// The start of the last check that has found the store writable.
+    check_time: Mutex<Option<Instant>>,
     marker_read: SharedCheck<Result<(Marker, Fingerprint), Arc<StoreError>>>,
 }
 
@@ -163,7 +168,7 @@ impl RemoteStore {
     /// `None` for a store that has no identity yet. It needs no write access.
     pub async fn check_identity(&self) -> Result<Option<StoreId>, StoreError> {
         let state = self.get_identity_state();
-        let disk_store = state.requirement.get().copied().flatten();
+        let (start_time, disk_store) = (Instant::now(), state.requirement.get().copied().flatten());
         let needs_identity = state.accepted.get().is_some()
             || disk_store.is_some_and(|id| id != StoreId::UNASSIGNED);
         let (identity, record) = loop {
@@ -194,6 +199,7 @@ impl RemoteStore {
         } else {
             let accepted = (record.id, identity.marker, identity.fingerprint);
             if state.accepted.get_or_init(|| accepted).0 == record.id {
+                *state.check_time.lock() = Some(start_time);
                 return Ok(Some(record.id));
             }
             "it is not the store on which this process has started".to_owned()
@@ -224,7 +230,8 @@ impl RemoteStore {
         (self.check_identity().await?).ok_or(StoreError::UnconfirmedAbsence { key })
     }
 
-    /// Fails if the store's name has begun to lead to another store. It accompanies each request whose
+    /// Fails if the store's name has begun to lead to another store, or if it was retired over
+    /// [`MAX_IDENTITY_AGE`] ago. It accompanies each request whose
     /// result permits an irreversible step. Concurrent calls share one small read.
     pub async fn confirm_identity(&self) -> Result<(), StoreError> {
         let state = self.get_identity_state();
@@ -245,7 +252,14 @@ impl RemoteStore {
             stored = hedged_read => stored,
         };
         let result = match stored {
-            Ok(stored) if stored.0 == *marker && stored.1.is_same_object(fingerprint) => Ok(()),
+            Ok(stored) if stored.0 == *marker && stored.1.is_same_object(fingerprint) => {
+                // A retirement changes only the record, and a paused process has not read that.
+                let check_time = *state.check_time.lock();
+                match check_time.is_some_and(|time| time.elapsed() <= MAX_IDENTITY_AGE) {
+                    true => Ok(()),
+                    false => Box::pin(self.check_identity()).await.map(drop),
+                }
+            }
             Ok(_) => {
                 let reason = "it is not the store on which this process has started";
                 Err(self.create_identity_error(reason.to_owned()))

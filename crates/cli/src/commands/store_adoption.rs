@@ -10,7 +10,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use walbroker_catalog::CatalogScope;
-use walbroker_core::store_verification::CHECK_INTERVAL;
+use walbroker_core::store_verification::MAX_IDENTITY_AGE;
 use walbroker_remote_store::{AdoptionSource, RemoteStore, StoreSettings};
 
 use crate::output::write_output;
@@ -18,8 +18,8 @@ use crate::output::write_output;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A proxy without a backend closes a connection within this time.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A running node has checked its store within this time, and writes nothing to a retired one.
-const RETIREMENT_DELAY: Duration = CHECK_INTERVAL.saturating_add(Duration::from_secs(15));
+/// After this time, no write to a retired store counts.
+const RETIREMENT_DELAY: Duration = MAX_IDENTITY_AGE.saturating_add(Duration::from_secs(5));
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ProbeResult {

@@ -1,8 +1,11 @@
 //! The identity and the adoption of stores on the local S3 service.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ObjectStoreExt, path::Path};
+use walbroker_core::store_verification::MAX_IDENTITY_AGE;
 use walbroker_core::{NodeId, SegmentIndex};
 use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
 use walbroker_remote_store::{
@@ -126,7 +129,7 @@ async fn adoption_refuses_a_copy_that_lacks_a_write_from_just_after_the_retireme
 
 /// `paused` stands for a node that checks its store neither during the adoption nor before its next upload.
 #[tokio::test]
-async fn known_issue_node_that_missed_the_retirement_uploads_to_the_retired_store() {
+async fn upload_of_a_node_that_missed_the_retirement_does_not_count() {
     let fixture = create_copied_cluster().await;
     let paused = open_prefix(&fixture, "old");
     paused.check_identity().await.unwrap().unwrap();
@@ -136,14 +139,19 @@ async fn known_issue_node_that_missed_the_retirement_uploads_to_the_retired_stor
     };
     let error = upload(&open_prefix(&fixture, "old")).await.unwrap_err();
     assert!(error.to_string().contains("is retired"), "{error}");
+    let successor = open_prefix(&fixture, "new");
+    successor.check_identity().await.unwrap().unwrap();
 
+    // `store adopt` compares the stores again after this time.
+    tokio::time::pause();
+    tokio::time::advance(MAX_IDENTITY_AGE + Duration::from_secs(1)).await;
+    tokio::time::resume();
     upload(&paused).await.unwrap();
-    let has_segment = |prefix| {
-        let key = format!("{prefix}/segments/{TIMELINE}/{:020}", 1);
-        !fixture.service.list_objects(&key).is_empty()
-    };
-    assert!(has_segment("old") && !has_segment("new"));
-    assert!(is_writable(&fixture, "new").await);
+    let error = paused.confirm_identity().await.unwrap_err();
+    assert!(error.to_string().contains("is retired"), "{error}");
+    assert!(paused.get_suspension().take_check_request());
+    upload(&successor).await.unwrap();
+    successor.confirm_identity().await.unwrap();
 }
 
 #[tokio::test]
