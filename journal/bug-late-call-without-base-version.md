@@ -6,6 +6,10 @@
 
 **Cause.** The gateway cannot tell such a copy from a new call.
 
-**Open.** Requiring the field would break every gRPC program that was written for 0.6.0.
+**Fix.** `SetRetentionPolicy` requires the field, except for a dry run. The other three calls with that field delete no log, and keep it optional.
 
-**Test.** `known_issue_delayed_call_without_a_base_version_replaces_a_later_policy`. It fails if the call names a version.
+**Cost.** A gRPC program or a Rust `GatewayClient` of 0.6.0 can no longer set a policy. Its error names the field and the two calls to make.
+
+**Rejected.** Requiring it only if the scope has a policy. The later change can be the policy's removal.
+
+**Test.** `delayed_call_replaces_no_later_policy`.

@@ -17,6 +17,6 @@
   either: a command that was stuck for a minute would then replace what the operator has set meanwhile.
 - **Cost.** Through a gateway, a policy change or a hold's creation takes one more call and one more confirmation of the catalog's end. Creations of holds on one
   timeline no longer share a commit. Of two overlapping changes of one policy or limit, one can fail.
-- **Not covered.** A gRPC caller that omits `base_version` is protected only from delays behind the gateway. `postgres init --name` with an unchanged entry commits nothing,
+- **Not covered.** A gRPC caller that omits `base_version`, which [a policy now requires](bug-late-call-without-base-version.md), is protected only from delays behind the gateway. `postgres init --name` with an unchanged entry commits nothing,
   because waking a database must not need the store, so it does not stop a `postgres remove` that has timed out.
 - **Tests.** `tests::late_changes` in `catalog`, `gateway::late_changes`, and `administrator_adds_lists_and_removes_a_database_with_grpc`.

@@ -49,10 +49,14 @@ impl Service {
         let scope = self.find_scope(caller, request.scope).await?;
         let policy = request.policy.map(Into::into);
         if !request.is_dry_run {
-            let base_version = request.base_version.map(CatalogVersion);
+            let base_version = request.base_version.map(CatalogVersion).ok_or_else(|| {
+                let message = "base_version is required, so that a delayed call cannot replace a later \
+                    policy: send 0, and then the walbroker-version of that failure";
+                Failure::new(Reason::InvalidArgument, message)
+            })?;
             let change = self
                 .client
-                .set_policy_from_version(scope, policy, base_version);
+                .set_policy_from_version(scope, policy, Some(base_version));
             return change
                 .await
                 .map(|()| Default::default())

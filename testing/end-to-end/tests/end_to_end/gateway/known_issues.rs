@@ -5,9 +5,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use walbroker_client::{RetentionPolicy, RetentionScope};
 use walbroker_harness::faults::{LinkConditions, Network};
-use walbroker_proto::v1::{DescribeTimelineRequest, SetRetentionPolicyRequest};
+use walbroker_proto::v1::DescribeTimelineRequest;
 
 use super::proxy::Proxy;
 use super::*;
@@ -103,31 +102,4 @@ async fn known_issue_rust_client_takes_a_slow_link_for_a_silent_gateway() {
         result = writer.append(vec![7; 1 << 20]) => panic!("{FIXED_MESSAGE}: {result:?}"),
         () = wait_until("the client abandons its upload", has_reconnected) => {}
     }
-}
-
-#[tokio::test]
-async fn known_issue_delayed_call_without_a_base_version_replaces_a_later_policy() {
-    let cluster = start_cluster().await;
-    let (client, scope) = (
-        create_client(&cluster, Identity::Admin),
-        RetentionScope::Cluster,
-    );
-    let [short, unlimited] =
-        [Some(2), None].map(|max_age_seconds| RetentionPolicy { max_age_seconds });
-    let request = SetRetentionPolicyRequest {
-        scope: Some(scope.into()),
-        policy: Some(short.into()),
-        is_dry_run: false,
-        base_version: None,
-    };
-    let [mut stub, mut late_stub] = [1, 2].map(|id| connect_stub(&cluster, id, Identity::Admin));
-    _ = stub.set_retention_policy(request.clone()).await;
-    client
-        .set_retention_policy(scope, Some(unlimited))
-        .await
-        .unwrap();
-    // The copy that the caller had first sent to gateway 2.
-    _ = late_stub.set_retention_policy(request).await;
-    let policy = client.get_retention_policy(scope).await.unwrap();
-    assert_eq!(policy, Some((scope, short)), "{FIXED_MESSAGE}");
 }

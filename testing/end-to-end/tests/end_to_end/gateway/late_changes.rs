@@ -45,6 +45,10 @@ async fn delayed_call_replaces_no_later_policy() {
                 Reason::Conflict,
             );
         }
+        request.base_version = None;
+        let result = stub.set_retention_policy(request).await;
+        let failure = expect_reason(result, Reason::InvalidArgument);
+        assert!(failure.to_string().contains("base_version is required"));
         let policy = client.get_retention_policy(scope).await.unwrap();
         assert_eq!(policy, Some((scope, unlimited)));
     }
