@@ -11,6 +11,8 @@ and object ids, and the time. Refusing each such backup would have made the olde
 
 **Cost.** One more read of the log, often from the store.
 
-**What remains.** A directory with only a `backup_label` has nothing to compare. Two copies also pass for each other if they write a checkpoint at the same LSN, with the same ids, in the same second.
+**A label alone.** It has only LSNs, which two copies can share, so it is refused. A tar backup needs one more extracted file. Without `pg_control`, the list of timelines was not checked either.
 
-**Tests.** `postgres::ownership::unmarked_backup_is_recorded_only_for_its_own_database` and `known_issue_backup_label_of_another_copy_of_the_template_is_recorded`.
+**What remains.** Two copies pass for each other if they write a checkpoint at the same LSN, with the same ids, in the same second.
+
+**Tests.** `postgres::ownership::unmarked_backup_is_recorded_only_for_its_own_database` and `backup_label_is_recorded_only_beside_the_timelines_of_its_database`.

@@ -122,10 +122,8 @@ async fn verify_checkpoint(
     timeout: Duration,
 ) -> Result<(), PostgresError> {
     let path = directory.join("global/pg_control");
-    // The `backup_label` alone can be recorded, as for a backup in tar format.
-    let Some(content) = read_optional_file(&path)? else {
-        return Ok(());
-    };
+    let content = read_optional_file(&path)?;
+    let content = content.ok_or_else(|| PostgresError::UnidentifiedBackup(directory.to_owned()))?;
     let cause = io::ErrorKind::UnexpectedEof.into();
     let checkpoint =
         ControlCheckpoint::parse(&content).ok_or(PostgresError::ReadFile { path, cause })?;

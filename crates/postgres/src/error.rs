@@ -215,6 +215,10 @@ pub enum PostgresError {
     InvalidTimelineList(String),
     #[error("{} has no valid line START WAL LOCATION", .0.display())]
     InvalidBackupLabel(PathBuf),
+    #[error(
+        "{0:?} has neither walbroker_timelines nor global/pg_control, so nothing shows which database the backup belongs to: extract both from the backup beside its backup_label"
+    )]
+    UnidentifiedBackup(PathBuf),
     #[error("{} is no backup manifest with a range of WAL", .0.display())]
     InvalidBackupManifest(PathBuf),
     #[error("backup {label} already starts at LSN {} of timeline {timeline}: choose another label, or release it first", format_lsn(*lsn))]

@@ -469,18 +469,17 @@ pub(crate) fn check_data_directory(
     timeline: TimelineId,
 ) -> Result<(), PostgresError> {
     let path = directory.join("global/pg_control");
-    let Some(content) = read_optional_file(&path)? else {
-        return Ok(());
-    };
-    let cause = io::ErrorKind::UnexpectedEof.into();
-    let first_field = content
-        .first_chunk()
-        .ok_or(PostgresError::ReadFile { path, cause })?;
-    WalSource {
-        system_id: u64::from_ne_bytes(*first_field),
-        ..timeline.into()
+    if let Some(content) = read_optional_file(&path)? {
+        let cause = io::ErrorKind::UnexpectedEof.into();
+        let first_field = content
+            .first_chunk()
+            .ok_or(PostgresError::ReadFile { path, cause })?;
+        WalSource {
+            system_id: u64::from_ne_bytes(*first_field),
+            ..timeline.into()
+        }
+        .check_timeline(timeline)?;
     }
-    .check_timeline(timeline)?;
     RecordedTimelines::read_from(directory)?.check_lineage(timeline)
 }
 

@@ -29,7 +29,7 @@ pub(crate) enum Command {
     RecordBackup {
         #[command(flatten)]
         backup: BackupArguments,
-        /// The backup, or a directory with its file backup_label, and with backup_manifest if it has one
+        /// The backup, or a directory with its files backup_label and walbroker_timelines or global/pg_control, and with backup_manifest if it has one
         directory: PathBuf,
     },
     /// Let the WAL of a recorded backup expire

@@ -273,6 +273,7 @@ async fn backup_is_not_recorded_after_an_expiry_in_a_later_timeline() {
     let label = "START WAL LOCATION: 0/28 (file 000000010000000000000000)\n";
     std::fs::write(cluster.get_directory().join("backup_label"), label).unwrap();
     let id = first.to_string();
+    std::fs::write(cluster.get_directory().join("walbroker_timelines"), &id).unwrap();
     let recording = ["postgres", "record-backup", &id, "monday", directory];
     cluster.run_command(&recording).await;
     cluster

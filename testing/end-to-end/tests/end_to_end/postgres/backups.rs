@@ -48,7 +48,7 @@ async fn fail_over(host: &mut Host, primary: &LocalPostgres) -> LocalPostgres {
     standby
 }
 
-/// Takes a backup without a manifest, of which only the label exists, around `statement`.
+/// Takes a backup without a manifest, of which only the label and the list of timelines exist, around `statement`.
 async fn take_label(primary: &LocalPostgres, name: &str, statement: &str) -> String {
     let mut command = primary.build_command("psql");
     command.args(["--no-psqlrc", "--no-align", "--tuples-only", "--quiet"]);
@@ -63,6 +63,8 @@ async fn take_label(primary: &LocalPostgres, name: &str, statement: &str) -> Str
     fs::create_dir(&directory).unwrap();
     let label = read_output(&mut command).await.unwrap();
     fs::write(directory.join("backup_label"), label).unwrap();
+    let name = "walbroker_timelines";
+    fs::copy(primary.data_directory.join(name), directory.join(name)).unwrap();
     directory.to_str().unwrap().to_owned()
 }
 

@@ -7,7 +7,6 @@ use walbroker_local_cluster::{ChildProcess, Signal};
 
 use super::fixture::*;
 use super::host::*;
-use super::known_issues::assert_known_issue;
 use super::operations::*;
 use super::promotions::count_rows;
 use crate::support::{expect_failure, wait_until};
@@ -252,12 +251,18 @@ async fn unmarked_backup_is_recorded_only_for_its_own_database() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn known_issue_backup_label_of_another_copy_of_the_template_is_recorded() {
+async fn backup_label_is_recorded_only_beside_the_timelines_of_its_database() {
     let mut host = Host::start().await;
-    let (backup, _primaries) = create_unmarked_backup(&mut host).await;
+    let (backup, [_shop, blog]) = create_unmarked_backup(&mut host).await;
     fs::remove_file(backup.data_directory.join("global/pg_control")).unwrap();
     let directory = backup.data_directory.to_str().unwrap();
     let arguments = ["postgres", "record-backup", "shop", "monday", directory];
-    let result = read_output(&mut host.cluster.build_command(&arguments)).await;
-    assert_known_issue(result.is_ok(), result);
+    let command = host.cluster.build_command(&arguments);
+    expect_failure(command, "neither walbroker_timelines nor global/pg_control").await;
+
+    let [source, copy] = [&blog, &backup].map(|it| it.data_directory.join("walbroker_timelines"));
+    fs::copy(source, copy).unwrap();
+    expect_failure(host.cluster.build_command(&arguments), OTHER_DATABASE).await;
+    let arguments = ["postgres", "record-backup", "blog", "monday", directory];
+    host.cluster.run_command(&arguments).await;
 }
