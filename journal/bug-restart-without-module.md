@@ -11,8 +11,15 @@ promoted and rewound servers, and roles that may not run `ALTER SYSTEM`. Refusin
 
 **Cost.** A copy that is meant to run without walbroker must also remove that line.
 
-**What remains.** No code of ours runs in such a server. It still reports a cancelled commit, or one with `synchronous_commit = local`, as a success. So does
-any commit if the same restart also clears the setting. Ingestion refuses that server, so the database is `absent` within seconds.
+**Second fix.** No code of ours runs in such a server, so it still reported a cancelled commit, or one with `synchronous_commit = local`, as a success. The module now registers a resource manager
+without records, and saves its name in `wal_consistency_checking`. PostgreSQL refuses to start with a name that no preloaded library has registered, and quotes it.
 
-**Test.** `postgres::module::commit_waits_after_a_restart_has_dropped_the_module`.
-`known_issue_local_commit_succeeds_after_a_restart_has_dropped_the_module` shows what remains.
+| Option | Verdict |
+|---|---|
+| `session_preload_libraries` | Argued. The saved line would hide each later change of a setting that operators use. |
+| `default_transaction_read_only`, which the module overrides | Argued. `BEGIN READ WRITE` passes it, and the override would hide the settings of roles. |
+| **`wal_consistency_checking`** | Built. Only developers set it, and their value is kept. |
+
+**Its cost.** A copy without walbroker, and a return to the module of 0.6.0, must remove that line too. A restart that clears both settings still drops the protection.
+
+**Tests.** `postgres::module::server_does_not_start_without_the_module`, and `commit_waits_after_a_restart_has_dropped_the_module`, which first removes the second line.

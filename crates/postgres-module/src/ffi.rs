@@ -100,8 +100,9 @@ pub(crate) struct RecordBuffer {
 /// `RmgrData`.
 #[repr(C)]
 pub(crate) struct ResourceManager {
-    name: *const c_char,
-    recovery_functions: [Pointer; 6],
+    pub(crate) name: *const c_char,
+    pub(crate) recovery_functions: [Pointer; 5],
+    pub(crate) mask_page: Option<unsafe extern "C" fn(Pointer, u32)>,
     pub(crate) decode_record: Option<DecodeRecord>,
 }
 
@@ -215,6 +216,7 @@ unsafe extern "C" {
     pub(crate) fn ProcessInterrupts();
     pub(crate) fn RecoveryInProgress() -> bool;
     pub(crate) fn RegisterBackgroundWorker(worker: Pointer);
+    pub(crate) fn RegisterCustomRmgr(id: u8, manager: *const ResourceManager);
     pub(crate) fn RegisterXactCallback(
         callback: unsafe extern "C" fn(c_int, Pointer),
         argument: Pointer,

@@ -5,6 +5,7 @@
 //! | Cause | Effect with this module |
 //! |---|---|
 //! | `synchronous_standby_names`, also after a reload | It is fixed at `walbroker`, and saved for a start without the module. |
+//! | A restart that drops the module | The server does not start. |
 //! | Another standby with that name | Its connection is refused. |
 //! | `synchronous_commit = local` or `off`, `max_wal_senders = 0` | The commit fails, and rolls back. |
 //! | A cancel request or a timeout | It is deferred until the commit has ended. |
@@ -33,8 +34,10 @@ mod ownership;
 mod promotion;
 mod reads;
 mod receiver;
+mod saved_settings;
 mod shared_state;
 mod standby_name;
+mod start_guard;
 mod termination;
 
 use std::ffi::{CStr, c_char, c_int};
@@ -84,12 +87,14 @@ unsafe extern "C" fn initialize_module() {
                 c"Add it to shared_preload_libraries, and restart the server.",
             );
         }
+        start_guard::register_resource_manager();
         // No standby can connect in single-user mode, or to a server that pg_upgrade runs.
         if !ffi::IsPostmasterEnvironment || ffi::IsBinaryUpgrade {
             override_setting(c"synchronous_standby_names", c"");
             return;
         }
         standby_name::set_standby_name();
+        start_guard::save_start_guard();
         // A standby that streams can get ahead of the quorum. `restore-wal` refuses the setting, but a
         // reload could start the stream before its next call.
         if get_setting(c"primary_conninfo").is_empty() {

@@ -1,9 +1,7 @@
 //! Makes commits wait for walbroker, also after a restart that has dropped this module.
 
-use std::fs::File;
-use std::io::{self, Write};
-
 use crate::ffi::{self, get_setting, report_message};
+use crate::saved_settings::save_setting;
 use crate::{STANDBY_NAME, override_setting};
 
 /// Fixes `synchronous_standby_names` until the server stops, and saves it if the configuration differs.
@@ -18,7 +16,7 @@ pub(crate) unsafe fn set_standby_name() {
                 c"Commits wait for no other standby. Remove the setting.",
             );
         }
-        if !is_configured && save_standby_name().is_err() {
+        if !is_configured && save_setting("synchronous_standby_names", "walbroker").is_err() {
             report_message(
                 ffi::FATAL,
                 c"walbroker cannot add synchronous_standby_names to postgresql.auto.conf",
@@ -27,17 +25,4 @@ pub(crate) unsafe fn set_standby_name() {
         }
         override_setting(c"synchronous_standby_names", STANDBY_NAME);
     }
-}
-
-/// No `ALTER SYSTEM` runs yet. The last line of this file overrides every other.
-fn save_standby_name() -> io::Result<()> {
-    const LINE: &str = "\nsynchronous_standby_names = 'walbroker'\n";
-    const PATH: &str = "postgresql.auto.conf";
-    // The server's command line can override it.
-    if std::fs::read(PATH).is_ok_and(|content| content.ends_with(LINE.as_bytes())) {
-        return Ok(());
-    }
-    let mut file = File::options().append(true).create(true).open(PATH)?;
-    file.write_all(LINE.as_bytes())?;
-    file.sync_all()
 }

@@ -6,7 +6,7 @@ use walbroker_local_cluster::ChildProcess;
 use super::fixture::*;
 use super::histories::rewind_first_primary;
 use super::ingestion::hide_segment;
-use super::operations::{crash_and_restart, list_slots, restart_with_settings, wait_for_rows};
+use super::operations::{crash_and_restart, list_slots, wait_for_rows};
 use super::promotions::recover_rows;
 use super::slots::demote_primary;
 use crate::support::wait_until;
@@ -91,20 +91,6 @@ async fn known_issue_former_primary_keeps_its_slot_without_the_module() {
     let mut standby = demote_primary(&mut fixture).await;
     wait_for_rows(&mut standby, 1).await;
     assert_eq!(list_slots(&standby).await, slot);
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn known_issue_local_commit_succeeds_after_a_restart_has_dropped_the_module() {
-    let mut fixture = Fixture::start().await;
-    fixture.ingest.kill_process().unwrap();
-    restart_with_settings(&mut fixture.primary, "shared_preload_libraries = ''").await;
-    let sql = "SET synchronous_commit = local; INSERT INTO transfers DEFAULT VALUES";
-    let result = fixture.primary.run_query(sql).await;
-    assert!(
-        result.is_ok(),
-        "known issue no longer shows: the commit returns {result:?}; remove it from docs/known-issues.md and invert this test"
-    );
 }
 
 #[tokio::test]

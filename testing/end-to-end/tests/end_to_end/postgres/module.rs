@@ -13,7 +13,7 @@ use super::fixture::*;
 use super::host::Host;
 use super::operations::*;
 use super::promotions::{count_rows, recover_rows};
-use crate::support::{TIMEOUT, wait_until};
+use crate::support::{TIMEOUT, expect_failure, wait_until};
 
 const INSERT: &str = "INSERT INTO transfers VALUES (0, 0, 0)";
 
@@ -621,10 +621,36 @@ async fn commit_of_nextval_waits_although_an_earlier_record_covers_its_value() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
+async fn server_does_not_start_without_the_module() {
+    const MANAGER_NAME: &str = "walbroker_must_be_in_shared_preload_libraries";
+    let mut fixture = Fixture::start().await;
+    let primary = &mut fixture.primary;
+    for managers in ["", "heap"] {
+        let sql = format!("ALTER SYSTEM SET wal_consistency_checking = '{managers}'");
+        primary.run_query(&sql).await.unwrap();
+        crash_and_restart(primary).await;
+        // This rewrites the file.
+        let sql = "ALTER SYSTEM SET work_mem = '8MB'";
+        primary.run_query(sql).await.unwrap();
+        primary.stop_server(Signal::QUIT).await.unwrap();
+        (primary.append_settings("shared_preload_libraries = ''")).unwrap();
+        expect_failure(primary.build_command("postgres"), MANAGER_NAME).await;
+
+        primary.load_module().unwrap();
+        primary.start_server().await.unwrap();
+        let setting = primary.run_query("SHOW wal_consistency_checking").await;
+        let expected = format!("{managers},{MANAGER_NAME}");
+        assert_eq!(setting.unwrap(), expected.trim_start_matches(','));
+    }
+    fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
 async fn commit_waits_after_a_restart_has_dropped_the_module() {
     let mut host = Host::start().await;
     let mut primary = host.create_database("shop").await;
-    restart_with_settings(&mut primary, "shared_preload_libraries = ''").await;
+    restart_without_module(&mut primary).await;
     let _client = spawn_client(&primary, &["INSERT INTO transfers DEFAULT VALUES"]);
     wait_for_waiting_commits(&mut primary, 1).await;
     expect_waiting_commits(&primary, 1).await;

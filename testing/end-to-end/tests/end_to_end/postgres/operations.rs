@@ -54,6 +54,13 @@ pub(super) async fn crash_and_restart(server: &mut LocalPostgres) {
     server.start_server().await.unwrap();
 }
 
+/// Also removes the setting with which the module prevents that restart.
+pub(super) async fn restart_without_module(server: &mut LocalPostgres) {
+    let sql = "ALTER SYSTEM RESET wal_consistency_checking";
+    server.run_query(sql).await.unwrap();
+    restart_with_settings(server, "shared_preload_libraries = ''").await;
+}
+
 pub(super) async fn restart_with_settings(server: &mut LocalPostgres, settings: &str) {
     server.append_settings(settings).unwrap();
     crash_and_restart(server).await;

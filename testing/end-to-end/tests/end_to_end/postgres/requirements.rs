@@ -54,7 +54,7 @@ async fn server_without_the_module_needs_the_flag() {
 #[ignore = "needs PostgreSQL"]
 async fn ingest_confirms_nothing_while_a_restart_has_removed_the_module() {
     let mut fixture = Fixture::start().await;
-    restart_with_settings(&mut fixture.primary, "shared_preload_libraries = ''").await;
+    restart_without_module(&mut fixture.primary).await;
     wait_for_ingest_message(&fixture, MISSING_MODULE).await;
     let sql = "SELECT count(flush_lsn) FROM pg_stat_replication";
     assert_eq!(fixture.primary.run_query(sql).await.unwrap(), "0");
