@@ -13,6 +13,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use clap::Parser;
+use hdrhistogram::Histogram;
 use procfs::process::Process;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
@@ -196,11 +197,13 @@ fn write_load(
     let indexes = WeightedIndex::new(weights)?;
     let records = WeightedIndex::new(RECORDS.map(|(_, weight)| weight))?;
     let (mut trims, start_time) = (VecDeque::new(), Instant::now());
+    let mut delays = Histogram::<u64>::new(2)?;
     let (mut due_time, duration) = (start_time, Duration::from_secs(arguments.seconds.into()));
     while due_time < start_time + duration {
         std::thread::sleep(due_time.saturating_duration_since(Instant::now()));
-        let (mut batch, mut segments) = (Vec::new(), Vec::new());
+        let (mut batch, mut segments, mut due_times) = (Vec::new(), Vec::new(), Vec::new());
         while due_time <= Instant::now() && batch.len() < 50 * APPENDS_PER_BATCH {
+            due_times.push(due_time);
             due_time += BATCH_INTERVAL;
             for append_index in 0..APPENDS_PER_BATCH {
                 let state = &mut timelines[random.sample(&indexes)];
@@ -222,12 +225,19 @@ fn write_load(
             batch.push(trim);
         }
         store.write_batch(batch)?;
+        for time in due_times {
+            delays.record(time.elapsed().as_micros() as u64)?;
+        }
         for segment in segments.into_iter().filter(|_| random.random_ratio(1, 3)) {
             uploads.send(segment)?;
         }
         if store.get_usage().live_bytes > arguments.disk_budget.0 / 4 {
             offload_timeline(store, &mut timelines, &mut random)?;
         }
+    }
+    for (name, quantile) in [("p50", 0.5), ("p99", 0.99), ("p999", 0.999), ("max", 1.0)] {
+        let delay_ms = delays.value_at_quantile(quantile) as f64 / 1e3;
+        println!("commit_{name}_ms {delay_ms:.1}");
     }
     Ok(())
 }

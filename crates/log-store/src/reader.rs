@@ -9,13 +9,15 @@ use bytes::Bytes;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::append_buffer::AppendBuffer;
-use crate::block::{BLOCK_SIZE, get_block_range};
+use crate::block::{BLOCK_SIZE, FileId, get_block_range};
 use crate::directory::{ReadRequest, ReadWindow};
 use crate::shared::{FilePin, Shared};
 use crate::{OpenMode, ReadError, StoreError};
 
-/// Shorter extents of sealed files are read through the page cache, and longer ones directly.
+/// Longer extents are not prefetched, and those of log files are read directly.
 const MIN_DIRECT_LENGTH: u32 = 64 << 10;
+/// A window as long as the extent would double the memory that a read faults in.
+const MAX_BUFFERED_READ_LENGTH: usize = 256 << 10;
 /// A buffered read loads the aligned range of this size around it. Catch-up reads a little of
 /// every timeline, which then costs fewer device reads than extents. Larger ones delay syncs.
 const PREFETCH_SIZE: u64 = 64 << 10;
@@ -82,8 +84,8 @@ impl LogReader {
                     Part::Memory(position, range) => {
                         buffer.read_range(*position, range.clone(), &mut output)
                     }
-                    Part::File(request) => window
-                        .read_payload(&self.shared.directory, request, &mut output)
+                    Part::File(request) => self
+                        .read_file_part(request, &mut window, &mut output)
                         .map_err(|error| self.report_error(error))?,
                 }
             }
@@ -137,8 +139,8 @@ impl LogReader {
                     Err(position) => Part::Memory(position, extent.lsn..extent.get_end_lsn()),
                     Ok(id) => {
                         // The page cache is not coherent with concurrent direct writes.
-                        let is_buffered =
-                            extent.length < MIN_DIRECT_LENGTH && index.cursor.is_sealed(id);
+                        let is_buffered = matches!(id, FileId::Run(_))
+                            || (extent.length < MIN_DIRECT_LENGTH && index.cursor.is_sealed(id));
                         Part::File(ReadRequest {
                             key: index.get_file_key(id),
                             range: extent.get_offsets(),
@@ -162,6 +164,25 @@ impl LogReader {
         Ok((parts, buffer.unwrap_or_default(), state.pin_files(files)))
     }
 
+    fn read_file_part(
+        &self,
+        request: &ReadRequest,
+        window: &mut ReadWindow,
+        output: &mut Vec<u8>,
+    ) -> Result<(), StoreError> {
+        let step = match request.mode {
+            OpenMode::ReadBuffered => MAX_BUFFERED_READ_LENGTH,
+            _ => request.range.len(),
+        };
+        request.range.clone().step_by(step).try_for_each(|start| {
+            let request = ReadRequest {
+                range: start..request.range.end.min(start + step),
+                ..*request
+            };
+            window.read_payload(&self.shared.directory, &request, output)
+        })
+    }
+
     fn prefetch_part(&self, part: &Part, is_exact: bool) -> Result<(), StoreError> {
         let Part::File(
             request @ ReadRequest {
@@ -172,6 +193,9 @@ impl LogReader {
         else {
             return Ok(());
         };
+        if request.range.len() >= MIN_DIRECT_LENGTH as usize {
+            return Ok(());
+        }
         let (directory, blocks) = (&self.shared.directory, get_block_range(&request.range));
         let offset = (blocks.start * BLOCK_SIZE) as u64;
         let (offset, length) = match is_exact {

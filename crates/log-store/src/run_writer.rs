@@ -1,4 +1,7 @@
 //! Copies extents into new run files.
+//!
+//! Runs are written and read through the page cache, because an upload or a merge reads most of
+//! their bytes within minutes. See `journal/cached-runs.md`.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -106,7 +109,7 @@ impl BlockSink for RunSink<'_> {
                 empty.insert(OutputFile::open(
                     &self.shared.directory,
                     key,
-                    OpenMode::WriteDirect,
+                    OpenMode::WriteThrough,
                     self.shared.limits.file_size,
                 )?)
             }
@@ -237,7 +240,10 @@ impl Input<'_> {
                     salt: self.files[&id].salt,
                 },
                 range: start..offsets.end.min(start + step),
-                mode: OpenMode::ReadDirect,
+                mode: match id {
+                    FileId::Run(_) => OpenMode::ReadBuffered,
+                    _ => OpenMode::ReadDirect,
+                },
                 readahead_block_count: selected_blocks.map_or(0, |blocks| {
                     count_readahead_blocks(&blocks[start / PAYLOAD_SIZE..])
                 }),

@@ -19,6 +19,8 @@ struct Content {
     inode_number: u64,
     current: Vec<u8>,
     synced: Vec<u8>,
+    /// Whether the last write went through the page cache.
+    is_cached: bool,
 }
 
 impl Default for Content {
@@ -27,6 +29,7 @@ impl Default for Content {
             inode_number: rand::random(),
             current: Vec::new(),
             synced: Vec::new(),
+            is_cached: false,
         }
     }
 }
@@ -59,6 +62,8 @@ pub(super) struct Disk {
     pub(super) call_count: u64,
     pub(super) sync_count: u64,
     pub(super) read_bytes: u64,
+    /// The part of `read_bytes` that the page cache would not have served.
+    pub(super) device_read_bytes: u64,
     pub(super) prefetched_bytes: u64,
     pub(super) capacity: Option<u64>,
     pub(super) peak_used_bytes: u64,
@@ -191,7 +196,7 @@ impl std::fmt::Debug for MemoryFileSystem {
 }
 
 impl MemoryFileSystem {
-    /// Runs `hook` before each sync, prefetch and direct read, unless it is already running.
+    /// Runs `hook` before each sync, prefetch and read, unless it is already running.
     pub(super) fn set_hook(&self, hook: Option<Hook>) {
         *self.hook.lock() = hook;
     }
@@ -261,7 +266,7 @@ impl FileSystem for MemoryFileSystem {
             disk.change_entries(vec![(get_name(path), Some(Inode::default()))]);
         }
         let inode = disk.find_inode(path)?;
-        if mode == OpenMode::WriteBuffered {
+        if matches!(mode, OpenMode::WriteBuffered | OpenMode::WriteThrough) {
             inode.lock().current.clear();
         }
         disk.peak_handle_count = disk
@@ -326,9 +331,7 @@ struct MemoryFile {
 impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         drop(self.file_system.read_gate.read());
-        if self.mode == OpenMode::ReadDirect {
-            self.file_system.run_hook();
-        }
+        self.file_system.run_hook();
         let mut disk = self.file_system.begin_call()?;
         disk.read_bytes += buffer.len() as u64;
         let range = offset as usize..offset as usize + buffer.len();
@@ -339,6 +342,9 @@ impl File for MemoryFile {
             return Err(rustix::io::Errno::IO.into());
         }
         let content = self.inode.lock();
+        if self.mode == OpenMode::ReadDirect || !content.is_cached {
+            disk.device_read_bytes += buffer.len() as u64;
+        }
         let data = content.current.get(range);
         buffer.copy_from_slice(data.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -350,6 +356,7 @@ impl File for MemoryFile {
             .begin_call()?
             .extend_file(&self.inode, end)?;
         self.inode.lock().current[offset as usize..end].copy_from_slice(data);
+        self.inode.lock().is_cached = self.mode == OpenMode::WriteThrough;
         if self.mode == OpenMode::WriteSynchronous {
             self.sync_data()?;
         }

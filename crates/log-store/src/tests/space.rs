@@ -1,6 +1,6 @@
 //! Disk use, write amplification and index size, with the limits of a 32 MiB budget.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use walbroker_core::storage::WriteOperation;
@@ -11,6 +11,7 @@ use crate::StoreError;
 use crate::block::FileId;
 use crate::index::Index;
 use crate::policy::{Activity, Limits, is_release_due, plan_reclamation};
+use crate::scrubber::Scrubber;
 use crate::timeline::FileState;
 
 const BUDGET_BYTES: u64 = 32 << 20;
@@ -262,6 +263,30 @@ fn long_read_prefetches_only_its_own_blocks() {
     .unwrap();
     assert!(fixture.file_system.lock_disk().prefetched_bytes < 2 * 80_000);
     assert!((320_000..2 * 320_000).contains(&long_bytes), "{long_bytes}");
+}
+
+#[test]
+fn only_the_scrubber_reads_cached_runs_from_the_device() {
+    let mut fixture = create_fixture();
+    for _ in 0..40 {
+        fixture.append_bytes(0..20, 8000);
+        fixture.write_checkpoint();
+    }
+    let shared = fixture.get_store().create_reader().shared;
+    let files = shared.clone_files().files.into_keys().collect();
+    fixture.assert_content();
+    (fixture.get_store().merger.lock())
+        .reclaim_files(&files, false)
+        .unwrap();
+    fixture.assert_content();
+    assert_eq!(fixture.file_system.lock_disk().device_read_bytes, 0);
+
+    let (mut scrubber, start_time) = (Scrubber::new(0), Instant::now());
+    for hour in 1..=shared.directory.list_files().len() as u64 {
+        let now = start_time + Duration::from_hours(hour);
+        scrubber.verify_due_file(&shared, now).unwrap();
+    }
+    assert!(fixture.file_system.lock_disk().device_read_bytes >= 40 * 20 * 8000);
 }
 
 #[test]
