@@ -5,6 +5,7 @@ use rustc_hash::FxBuildHasher;
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::index::Index;
+use crate::policy::is_timeline_fast;
 use crate::timeline::{Copier, Timeline};
 
 /// What the manifest lacks of a timeline, besides its start LSN.
@@ -26,6 +27,7 @@ pub(crate) struct CapturedTimeline {
     pub(crate) change: Change,
     /// The start LSN, and a copy that starts at the first changed byte. `None` after a deletion.
     pub(crate) content: Option<(Lsn, Timeline)>,
+    pub(crate) is_fast: bool,
 }
 
 #[derive(Debug, Default)]
@@ -127,16 +129,19 @@ impl Index {
     }
 
     fn capture_timeline(&mut self, id: TimelineId, change: Change) {
+        let mut is_fast = false;
         let content = self.timelines.find_slot(id).map(|slot| {
             let timeline = self.timelines.get_timeline_mut(slot);
             // Later appends must not extend an extent in the snapshot's part of the buffer.
             timeline.seal_tail();
+            is_fast = is_timeline_fast(timeline, &self.files);
             (timeline.start_lsn, timeline.clone_suffix(change.lsn))
         });
         self.changes.captured.push(CapturedTimeline {
             id,
             change,
             content,
+            is_fast,
         });
     }
 }

@@ -191,8 +191,10 @@ impl Compactor {
     ) -> Result<(), StoreError> {
         let mut selector = Selector::new(Location::is_buffered, u64::MAX);
         selector.selections.reserve_exact(timelines.len());
-        for (_, suffix) in timelines.iter().flat_map(|timeline| &timeline.content) {
-            _ = selector.select_extents(suffix);
+        for timeline in &*timelines {
+            if let Some((_, suffix)) = &timeline.content {
+                _ = selector.select_extents(suffix, timeline.is_fast);
+            }
         }
         let target = RunTarget {
             copier: Copier::Checkpoint,
@@ -214,7 +216,7 @@ impl Compactor {
         snapshot.files.extend(relocation.files);
         let mut index = 0;
         for (id, copy) in relocation.extents {
-            // The copies are in id order, first the short ones and then the long ones.
+            // The copies are in id order, in one sequence for each kind of file.
             if timelines[index].id > id {
                 index = 0;
             }

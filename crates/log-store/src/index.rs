@@ -88,6 +88,7 @@ impl LogCursor {
 pub(crate) struct Selection {
     pub(crate) timeline: TimelineId,
     pub(crate) extents: Extents,
+    pub(crate) is_fast: bool,
 }
 
 /// Collects the first `remaining_bytes` of the selected locations.
@@ -107,7 +108,7 @@ impl<Predicate: Fn(Location) -> bool> Selector<Predicate> {
     }
 
     /// Ignores the timeline's tail. Breaks once the limit is reached.
-    pub(crate) fn select_extents(&mut self, timeline: &Timeline) -> ControlFlow<()> {
+    pub(crate) fn select_extents(&mut self, timeline: &Timeline, is_fast: bool) -> ControlFlow<()> {
         let extents: Extents = timeline
             .extents
             .iter()
@@ -123,6 +124,7 @@ impl<Predicate: Fn(Location) -> bool> Selector<Predicate> {
             self.selections.push(Selection {
                 timeline: timeline.id,
                 extents,
+                is_fast,
             });
         }
         match self.remaining_bytes {

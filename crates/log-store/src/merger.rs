@@ -15,7 +15,9 @@ use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
 use crate::compactor::{Compactor, MIN_PACED_INTERVAL, repeat_step};
 use crate::erasure::ErasurePass;
 use crate::index::Selector;
-use crate::policy::{Activity, Limits, MergePlan, is_release_due, plan_merge, plan_reclamation};
+use crate::policy::{
+    Activity, Limits, MergePlan, is_release_due, is_timeline_fast, plan_merge, plan_reclamation,
+};
 use crate::run_writer::{RunTarget, write_replacements, write_run};
 use crate::scrubber::Scrubber;
 use crate::shared::Shared;
@@ -160,8 +162,8 @@ impl Merger {
         if let Some(plan) = plan_merge(&index, &shared.get_current_limits(), tier_limit) {
             self.merges.push(Merge {
                 timelines: shared.list_file_timelines(&plan.inputs),
+                output_run: shared.allocate_number() | plan.output_flags,
                 plan,
-                output_run: shared.allocate_number(),
                 finished_count: 0,
             });
         }
@@ -204,7 +206,9 @@ impl Merger {
             |index, &id| {
                 index.begin_selection(Copier::Merge, id);
                 if let Some(timeline) = index.timelines.find_timeline(id) {
-                    selector.select_extents(timeline)?;
+                    // A merge writes one run, so that its tier fills no sooner.
+                    let is_fast = target.tier == 0 && is_timeline_fast(timeline, &index.files);
+                    selector.select_extents(timeline, is_fast)?;
                 }
                 finished_count += 1;
                 ControlFlow::Continue(())

@@ -8,7 +8,7 @@ use walbroker_core::NodeId;
 
 use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
 use crate::index::Index;
-use crate::timeline::FileState;
+use crate::timeline::{Extent, FAST_RUN_FLAG, FileState, FileTable, Timeline};
 
 const MIB: u64 = 1 << 20;
 /// Extents of this length cost too little memory and read time to be worth merging.
@@ -18,6 +18,13 @@ pub(crate) const LARGE_EXTENT_LENGTH: u64 = 256 << 10;
 pub(crate) const MAX_MERGE_RUN_COUNT: usize = 48;
 /// Tiny runs would accumulate on a store with little traffic, so this many are joined.
 const MAX_TINY_RUN_COUNT: usize = 8;
+
+/// A timeline becomes fast after this many consecutive extents of [`MIN_FAST_EXTENT_LENGTH`], and slow
+/// after as many shorter ones. A merge cannot join extents that alternate between the two kinds of run.
+const SPEED_EXTENT_COUNT: usize = 5;
+const MIN_FAST_EXTENT_LENGTH: u32 = 1 << 10;
+/// From this tier, runs of fast and of slow timelines are merged together.
+const MIN_COMMON_TIER: u8 = 2;
 
 /// Each timeline of a checkpoint costs an extent and an entry of the manifest, and later a merge.
 const BUFFER_BYTES_PER_TIMELINE: u64 = 4 << 10;
@@ -195,24 +202,37 @@ pub(crate) fn plan_reclamation(
     Some(inputs)
 }
 
+/// Returns whether the timeline's bytes go to runs of their own. Slow timelines have most of the
+/// extents, and their merge would otherwise copy bytes that are soon trimmed. See `journal/fast-runs.md`.
+pub(crate) fn is_timeline_fast(timeline: &Timeline, files: &FileTable) -> bool {
+    let mut extents = timeline.extents.iter().rev().take(SPEED_EXTENT_COUNT);
+    let is_long = |extent: &&Extent| extent.length >= MIN_FAST_EXTENT_LENGTH;
+    match extents.clone().filter(is_long).count() {
+        0 => false,
+        long_count if long_count == extents.len() => true,
+        _ => (extents.find_map(|extent| files.get(&extent.location.to_file()?)))
+            .is_some_and(FileState::is_fast),
+    }
+}
+
 /// Returns whether a merge would shorten the index by copying the file.
 fn is_fragmented(file: &FileState) -> bool {
     file.live_bytes < file.extent_count * LARGE_EXTENT_LENGTH
 }
 
-/// Returns the files of each run in each tier below `tier_limit` that may be merged now.
+/// Returns the files of each run that may be merged now, by their tier below `tier_limit` and `is_fast`.
 fn group_fragmented_files(
     index: &Index,
     limits: &Limits,
     tier_limit: u8,
-) -> BTreeMap<u8, BTreeMap<FileId, Vec<FileId>>> {
+) -> BTreeMap<(u8, bool), BTreeMap<FileId, Vec<FileId>>> {
     let files =
         iter_sealed_files(index).filter(|(_, file)| is_fragmented(file) && file.tier < tier_limit);
     let mut extent_counts = BTreeMap::<u8, u64>::new();
     for (_, file) in files.clone() {
         *extent_counts.entry(file.tier).or_default() += file.extent_count;
     }
-    let mut tiers: BTreeMap<u8, BTreeMap<FileId, Vec<FileId>>> = BTreeMap::new();
+    let mut tiers: BTreeMap<_, BTreeMap<FileId, Vec<FileId>>> = BTreeMap::new();
     for (id, file) in files {
         let is_young = file
             .creation_time
@@ -220,7 +240,7 @@ fn group_fragmented_files(
         if !is_young || extent_counts[&file.tier] >= limits.get_max_young_extent_count() {
             let run = file.run.map_or(*id, FileId::Run);
             tiers
-                .entry(file.tier)
+                .entry((file.tier, file.is_fast()))
                 .or_default()
                 .entry(run)
                 .or_default()
@@ -251,6 +271,8 @@ pub(crate) fn count_overdue_extents(index: &Index, limits: &Limits) -> u64 {
 pub(crate) struct MergePlan {
     pub(crate) inputs: FxHashSet<FileId>,
     pub(crate) output_tier: u8,
+    /// [`FAST_RUN_FLAG`] or zero.
+    pub(crate) output_flags: u64,
 }
 
 /// Selects runs of the lowest full tier below `tier_limit`.
@@ -258,7 +280,7 @@ pub(crate) fn plan_merge(index: &Index, limits: &Limits, tier_limit: u8) -> Opti
     let tiers = group_fragmented_files(index, limits, tier_limit);
     let count_extents =
         |run: &[FileId]| -> u64 { run.iter().map(|id| index.files[id].extent_count).sum() };
-    let (tier, runs) = tiers.into_iter().find(|(_, runs)| {
+    let ((tier, is_fast), runs) = tiers.into_iter().find(|(_, runs)| {
         runs.len() >= limits.merge_run_count
             && runs.values().map(|run| count_extents(run)).sum::<u64>() >= limits.merge_extent_count
     })?;
@@ -276,5 +298,6 @@ pub(crate) fn plan_merge(index: &Index, limits: &Limits, tier_limit: u8) -> Opti
     Some(MergePlan {
         inputs: selected_runs.flat_map(|(_, run)| run).collect(),
         output_tier: tier + 1,
+        output_flags: FAST_RUN_FLAG * u64::from(is_fast && tier + 1 < MIN_COMMON_TIER),
     })
 }

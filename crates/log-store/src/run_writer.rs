@@ -18,7 +18,7 @@ use crate::directory::{OutputFile, ReadRequest, ReadWindow};
 use crate::index::{Relocation, Selection};
 use crate::policy::{LARGE_EXTENT_LENGTH, MAX_MERGE_RUN_COUNT};
 use crate::shared::Shared;
-use crate::timeline::{Copier, Extent, FileState, FileTable, Location};
+use crate::timeline::{Copier, Extent, FAST_RUN_FLAG, FileState, FileTable, Location};
 use crate::{DamagedRange, OpenMode, StoreError};
 
 /// The size of one write beside small frames. A commit may wait behind it in the device's queue.
@@ -257,7 +257,7 @@ impl Input<'_> {
 }
 
 /// Copies `selections` to synced files, joining adjacent extents. Large results get files of their
-/// own, which later merges skip and which trimming tends to empty.
+/// own, which later merges skip and which trimming tends to empty. Fast selections get a run of their own.
 pub(crate) fn write_run(
     shared: &Shared,
     selections: &[Selection],
@@ -275,7 +275,12 @@ pub(crate) fn write_run(
     };
     let work_start = &Cell::new(Instant::now());
     let mut chain_buffer = Vec::new();
-    let mut outputs = [(); 2].map(|()| Output::new(shared, target, work_start));
+    let fast_target = RunTarget {
+        run: target.run | FAST_RUN_FLAG,
+        ..target
+    };
+    let mut outputs =
+        [target, fast_target, target].map(|target| Output::new(shared, target, work_start));
     outputs[0].ranges.reserve_exact(selections.len());
     for (selection_index, selection) in selections.iter().enumerate() {
         if selection_index % PREFETCH_TIMELINE_COUNT == 0 {
@@ -293,7 +298,10 @@ pub(crate) fn write_run(
             .chunk_by(|left, right| left.get_end_lsn() == right.lsn)
         {
             let range = extents[0].lsn..extents[extents.len() - 1].get_end_lsn();
-            let output = &mut outputs[usize::from(range.end - range.start >= LARGE_EXTENT_LENGTH)];
+            let output = match range.end - range.start {
+                LARGE_EXTENT_LENGTH.. => &mut outputs[2],
+                _ => &mut outputs[usize::from(selection.is_fast)],
+            };
             output.ranges.push((selection.timeline, range));
             for extent in extents {
                 input.copy_extent(extent, output)?;

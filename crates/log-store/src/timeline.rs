@@ -30,6 +30,15 @@ pub(crate) struct FileState {
     pub(crate) live_bytes: u64,
 }
 
+/// Set in the number of a run of [fast](crate::policy::is_timeline_fast) timelines.
+pub(crate) const FAST_RUN_FLAG: u64 = 1 << 63;
+
+impl FileState {
+    pub(crate) fn is_fast(&self) -> bool {
+        self.run.is_some_and(|run| run & FAST_RUN_FLAG != 0)
+    }
+}
+
 pub(crate) type FileTable = FxHashMap<FileId, FileState>;
 
 /// A log file, a run file, a gap, or the position of the last record in the append buffer, which is

@@ -266,6 +266,32 @@ fn long_read_prefetches_only_its_own_blocks() {
 }
 
 #[test]
+fn merge_of_slow_timelines_copies_no_bytes_of_fast_ones() {
+    let mut fixture = create_fixture();
+    fixture.limits.merge_extent_count = 1000;
+    fixture.limits.min_merge_age = Duration::ZERO;
+    fixture.restart_store().unwrap();
+    for round in 0..20 {
+        // One unusual append changes neither kind.
+        let lengths = if round == 10 { [2000, 10] } else { [100, 5000] };
+        fixture.append_bytes(0..100, lengths[0]);
+        fixture.append_bytes(100..120, lengths[1]);
+        fixture.write_checkpoint();
+    }
+    let shared = fixture.get_store().create_reader().shared;
+    let sum_bytes = |tier: u8| -> u64 {
+        let files = shared.clone_files().files.into_values();
+        let files = files.filter(|file| file.tier == tier);
+        files.map(|file| file.live_bytes).sum()
+    };
+    while fixture.get_store().merger.lock().run_step(false).unwrap() {}
+    assert_eq!(sum_bytes(0), 20 * (19 * 5000 + 10));
+    assert_eq!(sum_bytes(1), 100 * (19 * 100 + 2000));
+    fixture.assert_content();
+    fixture.assert_power_loss_recovery();
+}
+
+#[test]
 fn only_the_scrubber_reads_cached_runs_from_the_device() {
     let mut fixture = create_fixture();
     for _ in 0..40 {
