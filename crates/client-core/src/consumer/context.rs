@@ -12,7 +12,7 @@ use walbroker_core::{
     CatalogVersion, Instant, Lsn, NodeId, ShardId, StreamEpoch, Term, TimelineId,
 };
 
-use super::hedge::{HedgeBudget, HedgeTimers};
+use super::hedge::{HedgeBudget, HedgeTimers, RecentTimers};
 use super::lease::{Arrivals, Lease, Role};
 use super::nodes::NodeTable;
 use super::{Activity, Chunk, ConsumerEvent, ConsumerSettings};
@@ -82,6 +82,7 @@ pub(super) struct Context {
     pub(super) epoch_counter: u64,
     /// A superfluous timer has no effect, so none is cancelled.
     pub(super) review_timers: BinaryHeap<Reverse<(Instant, TimelineId)>>,
+    pub(super) recent_timers: RecentTimers,
     pub(super) hedge_timers: HedgeTimers,
     /// Whether some stream may have work for the next sweep.
     pub(super) needs_sweep: bool,

@@ -5,9 +5,9 @@
 //! standby only resends the bytes: see [`super::zones`].
 //!
 //! While no hedge of a primary is permitted, its timers stay queued. An overload therefore costs one
-//! timer for each stream, however long it lasts.
+//! timer for each stream, however long it lasts. Most timers are cancelled long before, and wake nobody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use walbroker_core::flow::TokenBucket;
@@ -57,7 +57,41 @@ impl HedgeBudget {
 /// The running hedge timers by the primary that they wait for, if the stream has one that responds.
 pub(super) type HedgeTimers = BTreeMap<Option<NodeId>, BTreeMap<Instant, Vec<TimelineId>>>;
 
+/// The timers in their first [`HEDGE_DELAY`], in which the primary's bytes usually cancel them.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RecentTimers {
+    /// The start and the stream of each, oldest first. A cancelled one is `None`, and never the first.
+    entries: VecDeque<Option<(Instant, TimelineId)>>,
+    /// The number of the first entry, which wraps.
+    first_number: u32,
+}
+
+impl RecentTimers {
+    fn push_timer(&mut self, now: Instant, timeline: TimelineId) -> u32 {
+        self.entries.push_back(Some((now, timeline)));
+        (self.first_number).wrapping_add(self.entries.len() as u32 - 1)
+    }
+
+    /// Returns whether timer `number` was still among these.
+    pub(super) fn cancel_timer(&mut self, number: u32) -> bool {
+        let entry = (self.entries).get_mut(number.wrapping_sub(self.first_number) as usize);
+        let is_cancelled = entry.and_then(Option::take).is_some();
+        while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
+            self.first_number = self.first_number.wrapping_add(1);
+        }
+        is_cancelled
+    }
+
+    fn get_first_timer(&self) -> Option<(Instant, TimelineId)> {
+        *self.entries.front()?
+    }
+}
+
 impl Context {
+    fn get_min_hedge_delay(&self) -> Duration {
+        HEDGE_DELAY.min(self.settings.suspicion_timeout)
+    }
+
     /// Returns whether a late `primary` is worth the bytes of a hedge. During a backlog its bytes are
     /// probably in the consumer's own socket, where the shorter notices have overtaken them.
     fn may_hedge(&self, primary: Option<NodeId>) -> bool {
@@ -84,7 +118,8 @@ impl Context {
                 time.max(self.now + MIN_UNBUDGETED_SILENCE.saturating_sub(silence))
             }))
         });
-        deadlines.min()
+        let recent = self.recent_timers.get_first_timer();
+        (deadlines.chain(recent.map(|(time, _)| time + self.get_min_hedge_delay()))).min()
     }
 
     fn pop_hedge_timers(&mut self, primary: Option<NodeId>) -> Option<Vec<TimelineId>> {
@@ -101,6 +136,17 @@ impl Consumer {
     /// Only here, after a read of all sockets, is a session's silence known not to be unread input.
     pub(super) fn run_hedge_timers(&mut self) {
         let context = &mut self.context;
+        while let Some((start_time, timeline)) = context.recent_timers.get_first_timer()
+            && start_time + context.get_min_hedge_delay() <= context.now
+        {
+            let number = context.recent_timers.first_number;
+            context.recent_timers.cancel_timer(number);
+            if let Some(stream) = self.streams.get_stream_mut(timeline)
+                && stream.hedge_timer_number == number
+            {
+                stream.queue_hedge_timer(context, start_time);
+            }
+        }
         context.hedge_timers.retain(|_, timers| !timers.is_empty());
         for primary in Vec::from_iter(context.hedge_timers.keys().copied()) {
             if let Some(node) = primary {
@@ -125,11 +171,25 @@ impl Stream {
         if self.hedge_lsn.is_none()
             && let Some(standby) = self.find_advanced_standby()
         {
-            // With whole milliseconds, most timers of a batch share one time.
-            let millis = (standby.commit_lsn - self.lsn) / MIN_BYTES_PER_MILLISECOND;
-            let delay = HEDGE_DELAY + Duration::from_millis(millis);
             self.hedge_lsn = Some(standby.commit_lsn);
-            let time = context.now + delay.min(context.settings.suspicion_timeout);
+            self.hedge_timer_number = context.recent_timers.push_timer(context.now, self.timeline);
+        }
+    }
+
+    /// Cancels a recent timer whose bytes have been delivered.
+    pub(super) fn cancel_hedge_timer(&mut self, context: &mut Context) {
+        (self.hedge_lsn).take_if(|lsn| {
+            *lsn <= self.lsn && context.recent_timers.cancel_timer(self.hedge_timer_number)
+        });
+    }
+
+    /// Moves a timer that is no longer recent to the queue of the primary.
+    fn queue_hedge_timer(&self, context: &mut Context, start_time: Instant) {
+        if let Some(hedge_lsn) = self.hedge_lsn {
+            // With whole milliseconds, most timers of a batch share one time.
+            let millis = (hedge_lsn - self.lsn) / MIN_BYTES_PER_MILLISECOND;
+            let delay = HEDGE_DELAY + Duration::from_millis(millis);
+            let time = start_time + delay.min(context.settings.suspicion_timeout);
             let primary = self.find_primary_node(context);
             let timers = context.hedge_timers.entry(primary).or_default();
             timers.entry(time).or_default().push(self.timeline);

@@ -70,6 +70,8 @@ pub(super) struct Stream {
     /// The end of the bytes that the standby was last asked to resend.
     pub(super) resend_lsn: Lsn,
     pub(super) claim: u64,
+    /// That of the running timer in [`Context::recent_timers`].
+    pub(super) hedge_timer_number: u32,
     pub(super) has_unpublished_progress: bool,
     pub(super) state: StreamState,
     /// Whether the claim [`StreamEpoch::FOLLOWER_CLAIM`] takes no lease.
@@ -108,6 +110,7 @@ impl Stream {
             term,
             leases: [None; 2],
             hedge_lsn: None,
+            hedge_timer_number: 0,
             has_unpublished_progress: false,
             state: StreamState::Active,
             may_follow: matches!(spec.consumer, ConsumerSpec::Shard(_)),
@@ -447,6 +450,7 @@ impl Stream {
         let (lsn, mut data) = (self.lsn.max(message.lsn), message.data);
         bytes::Buf::advance(&mut data, (lsn - message.lsn) as usize);
         self.lsn = lsn + data.len() as u64;
+        self.cancel_hedge_timer(context);
         self.has_unpublished_progress = true;
         context.needs_sweep = true;
         context.hedge_budget.record_delivery(data.len() as u64);
