@@ -10,7 +10,8 @@ use super::timeline_table::{
 use super::{MemoryUsage, Replay, SHARD_INVARIANT};
 use crate::Record;
 
-/// Each timeline may keep this fraction of the memory limit unsorted, while a quarter of it is in use at most.
+/// Each timeline may keep this fraction of the memory limit unsorted, while half of it is in use at most.
+/// Owned and followed shards together take up to two fifths while checkpoints keep up.
 const UNSORTED_DIVISOR: usize = 256;
 
 /// The effect of a batch of chunks.
@@ -139,7 +140,7 @@ impl Replay {
             ..
         } = self.memory;
         let unsorted_bytes =
-            usize::from(total_bytes <= limit_bytes / 4) * (limit_bytes / UNSORTED_DIVISOR);
+            usize::from(total_bytes <= limit_bytes / 2) * (limit_bytes / UNSORTED_DIVISOR);
         let timeline_count = self.timelines.len();
         let mut jobs = self.timelines.partitions.each_mut().map(|partition| {
             partition.pool.unsorted_bytes = unsorted_bytes;
