@@ -4,6 +4,10 @@
 //! overwrites an earlier one, so concatenating deltas composes them. A page image is a delta with
 //! one patch over the whole page.
 
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
 use super::PAGE_SIZE;
 use crate::changes::BufferPool;
 
@@ -11,6 +15,9 @@ const PATCH_HEADER_BYTES: usize = 4;
 
 /// A delta of this size is merged instead of grown, which bounds a hot page's memory and read time.
 const MERGE_THRESHOLD_BYTES: usize = PAGE_SIZE + PAGE_SIZE / 4;
+
+/// A delta with more patches covers little of its page, so few later ones lie within them.
+const MAX_SEARCHED_PATCH_COUNT: usize = 32;
 
 /// Encoded deltas of one page, oldest first.
 pub trait Deltas<'a>: DoubleEndedIterator<Item = &'a [u8]> + Clone {}
@@ -194,9 +201,61 @@ pub fn has_page_image(mut delta: &[u8]) -> bool {
     false
 }
 
-/// Returns the page of a `delta` that is nothing but one patch over the whole page.
-pub fn find_page_image_mut(delta: &mut [u8]) -> Option<&mut [u8; PAGE_SIZE]> {
-    is_image(delta).then(|| delta.last_chunk_mut())?
+/// Adds `deltas` to the delta in the first `delta_bytes` of `buffer`, and returns its new size. A patch within
+/// an existing one overwrites that, and others follow it. Returns `None` and changes nothing if those do not fit.
+pub fn try_extend_delta<'a>(
+    buffer: &mut [u8],
+    mut delta_bytes: usize,
+    deltas: impl Deltas<'a>,
+) -> Option<usize> {
+    // The bytes of the page that each patch covers, and the index of its data in `buffer`.
+    let mut ranges = SmallVec::<[(Range<usize>, usize); MAX_SEARCHED_PATCH_COUNT]>::new();
+    let mut unread = &buffer[..delta_bytes];
+    while ranges.len() < MAX_SEARCHED_PATCH_COUNT
+        && let Some((offset, data)) = take_patch(&mut unread)
+    {
+        ranges.push((
+            offset..offset + data.len(),
+            delta_bytes - unread.len() - data.len(),
+        ));
+    }
+    // An unsearched patch could hide a change of an earlier one.
+    if !unread.is_empty() {
+        ranges.clear();
+    }
+    let existing_count = ranges.len();
+    let is_covered = |ranges: &[(Range<usize>, usize)], offset, data: &[u8]| {
+        (ranges[..existing_count].iter())
+            .any(|(range, _)| range.start <= offset && offset + data.len() <= range.end)
+    };
+    let patches = deltas.flat_map(|mut delta| std::iter::from_fn(move || take_patch(&mut delta)));
+    let added_patches =
+        (patches.clone()).filter(|&(offset, data)| !is_covered(&ranges, offset, data));
+    let added_bytes: usize = added_patches
+        .map(|(_, data)| PATCH_HEADER_BYTES + data.len())
+        .sum();
+    if delta_bytes + added_bytes > buffer.len() {
+        return None;
+    }
+    for (offset, data) in patches {
+        if is_covered(&ranges, offset, data) {
+            // Any later patch of the same bytes would otherwise restore their old values.
+            for (range, index) in &ranges {
+                let (start, end) = (range.start.max(offset), range.end.min(offset + data.len()));
+                if start < end {
+                    buffer[index + start - range.start..][..end - start]
+                        .copy_from_slice(&data[start - offset..end - offset]);
+                }
+            }
+        } else {
+            let index = delta_bytes + PATCH_HEADER_BYTES;
+            buffer[delta_bytes..index].copy_from_slice(encode_header(offset, data).as_flattened());
+            buffer[index..][..data.len()].copy_from_slice(data);
+            ranges.push((offset..offset + data.len(), index));
+            delta_bytes = index + data.len();
+        }
+    }
+    Some(delta_bytes)
 }
 
 fn is_image(delta: &[u8]) -> bool {
@@ -211,9 +270,12 @@ pub fn is_valid_delta(mut delta: &[u8]) -> bool {
 
 pub(super) fn write_patch(output: &mut Vec<u8>, offset: usize, data: &[u8]) {
     output.reserve(PATCH_HEADER_BYTES + data.len());
-    output.extend_from_slice(&(offset as u16).to_le_bytes());
-    output.extend_from_slice(&(data.len() as u16).to_le_bytes());
+    output.extend_from_slice(encode_header(offset, data).as_flattened());
     output.extend_from_slice(data);
+}
+
+fn encode_header(offset: usize, data: &[u8]) -> [[u8; 2]; 2] {
+    [offset, data.len()].map(|value| (value as u16).to_le_bytes())
 }
 
 fn take_patch<'a>(delta: &mut &'a [u8]) -> Option<(usize, &'a [u8])> {
@@ -257,6 +319,30 @@ mod tests {
         }
 
         #[test]
+        fn extended_delta_gives_the_same_page_or_is_unchanged(
+            groups in vec(vec((0..600usize, 0..200usize), 0..5), 1..40),
+            space_bytes in 0..10_000usize,
+        ) {
+            let (mut buffer, mut delta_bytes, mut expected) = (vec![0; space_bytes], 0, [1; PAGE_SIZE]);
+            let mut values = 2..=u8::MAX;
+            for patches in groups {
+                let (mut delta, previous) = (Vec::new(), buffer.clone());
+                for ((offset, length), value) in patches.into_iter().zip(&mut values) {
+                    write_patch(&mut delta, offset, &vec![value; length]);
+                }
+                let Some(byte_count) = try_extend_delta(&mut buffer, delta_bytes, std::iter::once(&delta[..])) else {
+                    prop_assert!(buffer == previous && delta_bytes + delta.len() > space_bytes);
+                    continue;
+                };
+                delta_bytes = byte_count;
+                let mut actual = [1; PAGE_SIZE];
+                apply_delta(&delta, &mut expected);
+                apply_delta(&buffer[..delta_bytes], &mut actual);
+                prop_assert!(is_valid_delta(&buffer[..delta_bytes]) && actual == expected);
+            }
+        }
+
+        #[test]
         fn merging_preserves_the_page(
             patches in vec((0..PAGE_SIZE, 0..PAGE_SIZE, 0..13u32, any::<u8>()), 0..200),
         ) {
@@ -281,6 +367,24 @@ mod tests {
             }
             prop_assert!(remainder.is_empty());
         }
+    }
+
+    #[test]
+    fn patch_within_an_existing_one_needs_no_space() {
+        let encode_patch = |offset, data: &[u8]| {
+            let mut delta = Vec::new();
+            write_patch(&mut delta, offset, data);
+            delta
+        };
+        let mut buffer = encode_patch(10, b"abcd");
+        for (offset, expected) in [(9, None), (13, None), (12, Some(8))] {
+            let delta = encode_patch(offset, b"xy");
+            assert_eq!(
+                try_extend_delta(&mut buffer, 8, std::iter::once(&delta[..])),
+                expected
+            );
+        }
+        assert_eq!(buffer, encode_patch(10, b"abxy"));
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub use compaction::{
     may_defer_merge, must_merge_yield, plan_compaction,
 };
 pub use delta::{
-    DeltaMerger, Deltas, PageDelta, apply_delta, find_page_image_mut, has_page_image,
+    DeltaMerger, Deltas, PageDelta, apply_delta, has_page_image, try_extend_delta,
     is_valid_delta,
 };
 pub use event::PageServerEvent;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use walbroker_core::Lsn;
-use walbroker_page_core::{Deltas, apply_delta, compute_allocation_bytes, find_page_image_mut};
+use walbroker_page_core::{Deltas, compute_allocation_bytes, try_extend_delta};
 
 /// A page as it is at `lsn`: zeros overwritten by a delta. The default holds for every page.
 #[derive(Clone, Debug, Default)]
@@ -43,22 +43,9 @@ impl PageContent {
     /// Brings the page to `lsn` without an allocation. It changes nothing and returns false if `deltas` do not
     /// fit, or a clone shares the content.
     pub fn try_apply_deltas<'a>(&mut self, lsn: Lsn, deltas: impl Deltas<'a>) -> bool {
-        let Some(buffer) = Arc::get_mut(&mut self.buffer) else {
-            return false;
-        };
-        let (delta, mut space) = buffer.split_at_mut(self.delta_bytes);
-        if let Some(page) = find_page_image_mut(delta) {
-            deltas.for_each(|delta| apply_delta(delta, page));
-        } else if deltas.clone().map(<[u8]>::len).sum::<usize>() <= space.len() {
-            for delta in deltas {
-                let target = space.split_off_mut(..delta.len()).expect("the deltas fit");
-                target.copy_from_slice(delta);
-                self.delta_bytes += delta.len();
-            }
-        } else {
-            return false;
-        }
-        self.lsn = lsn;
-        true
+        (Arc::get_mut(&mut self.buffer))
+            .and_then(|buffer| try_extend_delta(buffer, self.delta_bytes, deltas))
+            .inspect(|&delta_bytes| (self.lsn, self.delta_bytes) = (lsn, delta_bytes))
+            .is_some()
     }
 }
