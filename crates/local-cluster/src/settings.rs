@@ -90,6 +90,6 @@ pub fn compute_shared_memory_sizes(page_server_count: u32) -> [(&'static str, u6
     let share_bytes = memory_bytes / u64::from(page_server_count.max(1));
     [
         ("cache_size", (share_bytes / 4).max(128 << 20)),
-        ("memory_limit", (share_bytes / 8).max(512 << 20)),
+        ("memory_limit", (share_bytes / 4).max(512 << 20)),
     ]
 }

@@ -12,16 +12,20 @@ const SMALL_SHARD_BYTES: u64 = 4 << 20;
 /// A smaller merge costs too little to be delayed.
 const MIN_DELAYED_BYTES: u64 = 32 << 20;
 
+/// An uncached read of a shard with a steady load makes up to this many requests.
+const MAX_STEADY_RUN_COUNT: usize = 2 * MAX_RUN_COUNT - 1;
+
 /// The times between two checkpoints of a shard whose merges are delayed. A faster shard needs its merges to
 /// keep up, and a slower one is idle, and settles.
 pub const STEADY_CHECKPOINT_INTERVALS: Range<Duration> =
     Duration::from_secs(5)..Duration::from_secs(60);
 
-/// Returns by how many checkpoints `shard` delays a large merge, if the last two were `interval` apart. Shards
-/// with equal loads would otherwise all merge at once. A later merge also rewrites each byte less often.
-pub fn compute_merge_delay(shard: ShardId, interval: Duration) -> usize {
+/// Returns the number of runs that a large merge of `shard` waits for, if its last two checkpoints were
+/// `interval` apart. A merge costs about the same however many runs it takes, so a later one writes fewer
+/// bytes. Equal limits would keep shards with equal loads merging at once. See `journal/checkpoint-bytes.md`.
+pub fn compute_min_run_count(shard: ShardId, interval: Duration) -> usize {
     usize::from(STEADY_CHECKPOINT_INTERVALS.contains(&interval))
-        * (shard.0 as usize % MAX_RUN_COUNT)
+        * (MAX_STEADY_RUN_COUNT - shard.0 as usize % (MAX_RUN_COUNT / 2))
 }
 
 /// While a server is behind its log or its checkpoints, the merges that may wait start at most one part
@@ -82,19 +86,16 @@ pub struct RunSize {
 }
 
 /// Returns the indexes to merge in `runs`, which are ordered from oldest to newest. `is_purge_due`
-/// requests the removal of deleted timelines whatever it costs. Otherwise a large merge must have been due
-/// for `delay_count` checkpoints.
+/// requests the removal of deleted timelines whatever it costs. Otherwise a large merge waits for
+/// `min_run_count` runs.
 pub fn plan_compaction(
     runs: &[RunSize],
     is_purge_due: bool,
-    delay_count: usize,
+    min_run_count: usize,
 ) -> Option<Range<usize>> {
     find_due_merge(runs, is_purge_due).filter(|range| {
         let input_bytes: u64 = runs[range.clone()].iter().map(|run| run.total_bytes).sum();
-        let earlier_runs = &runs[..runs.len().saturating_sub(delay_count)];
-        is_purge_due
-            || input_bytes < MIN_DELAYED_BYTES
-            || find_due_merge(earlier_runs, false).is_some()
+        is_purge_due || input_bytes < MIN_DELAYED_BYTES || runs.len() >= min_run_count
     })
 }
 
@@ -178,18 +179,18 @@ mod tests {
         const LIVE_BYTES: u64 = 30 * MIN_DELAYED_BYTES;
         let mut merged_counts = [0; 600];
         for shard in (0..16).map(ShardId) {
-            let (mut runs, delay_count) = (
+            let (mut runs, min_run_count) = (
                 vec![create_run(LIVE_BYTES)],
-                compute_merge_delay(shard, interval),
+                compute_min_run_count(shard, interval),
             );
             for merged_count in &mut merged_counts {
                 runs.push(create_run(MIN_DELAYED_BYTES));
-                while let Some(inputs) = plan_compaction(&runs, false, delay_count) {
+                while let Some(inputs) = plan_compaction(&runs, false, min_run_count) {
                     let input_bytes: u64 = runs.drain(inputs).map(|run| run.total_bytes).sum();
                     runs.push(create_run(input_bytes.min(LIVE_BYTES)));
                     *merged_count += input_bytes.min(LIVE_BYTES) / MIN_DELAYED_BYTES;
                 }
-                assert!(runs.len() <= MAX_RUN_COUNT + delay_count);
+                assert!(runs.len() <= MAX_RUN_COUNT.max(min_run_count) && runs.len() <= 15);
             }
         }
         (

@@ -11,18 +11,18 @@ mod history;
 mod ownership;
 mod replay;
 mod shards;
+mod store_latency;
 
 pub use applied_log::{AppliedLogDecoder, AppliedLogEncoder, AppliedLogError, AppliedRange};
 pub use changes::{IMAGE_ALLOCATION_SIZES, PageChanges, compute_allocation_bytes};
 pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{
     DEFERRED_PART_INTERVAL, MAX_DEFERRED_INTERVAL, RunSize, STEADY_CHECKPOINT_INTERVALS,
-    compute_deferred_pause, compute_merge_delay, compute_transfer_limit, is_checkpoint_slow,
+    compute_deferred_pause, compute_min_run_count, compute_transfer_limit, is_checkpoint_slow,
     may_defer_merge, must_merge_yield, plan_compaction,
 };
 pub use delta::{
-    DeltaMerger, Deltas, PageDelta, apply_delta, has_page_image, try_extend_delta,
-    is_valid_delta,
+    DeltaMerger, Deltas, PageDelta, apply_delta, has_page_image, is_valid_delta, try_extend_delta,
 };
 pub use event::PageServerEvent;
 pub use history::{
@@ -37,6 +37,7 @@ pub use shards::{
     CheckpointRequest, CheckpointStatus, CheckpointView, PAUSED_LAG, PageLookup, ShardCommand,
     ShardLags, ShardSettings, ShardTable, StoreTask, TaskEvent, TaskId, WriteOutcome, WriteStatus,
 };
+pub use store_latency::StoreLatency;
 pub use walbroker_client_core::pages::{
     MAX_RECORD_BYTES, PAGE_SIZE, RECORD_OVERHEAD_BYTES, Record, RecordDecoder, RecordError,
 };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use walbroker_page_core::CheckpointView;
 use walbroker_proto::v1::HotPage;
 use walbroker_remote_store::checkpoints::{
@@ -171,7 +171,7 @@ async fn fetch_batch(
     };
     let byte_count = batch.get_request_bytes();
     let _permit = shared.prefetch_permits.acquire().await;
-    let _gate_permit = shared.prefetch_gate.acquire_permit().await;
+    let _gate_permit = shared.prefetch_gate.acquire_permit(Instant::now()).await;
     load_batch(cache, store, &shared.transfer_budget, batch).await?;
     shared.metrics.prefetched_bytes.inc_by(byte_count as u64);
     Ok(byte_count)

@@ -14,6 +14,12 @@ use walbroker_service::{FleetSettings, NodeSettings, check_memory_limit, find_me
 const BASE_MEMORY: ByteSize = ByteSize::mib(64);
 const MIN_DEFAULT_MEMORY_LIMIT: ByteSize = ByteSize::mib(512);
 const MIN_DEFAULT_CACHE_SIZE: ByteSize = ByteSize::mib(128);
+const MIN_DEFAULT_CHECKPOINT_SIZE: ByteSize = ByteSize::mib(32);
+const MAX_DEFAULT_CHECKPOINT_SIZE: ByteSize = ByteSize::mib(128);
+
+/// The default `checkpoint_size` is this fraction of `memory_limit`. A larger checkpoint omits more overwritten
+/// bytes, and needs fewer merges. See `journal/checkpoint-bytes.md`.
+const CHECKPOINT_DIVISOR: u64 = 32;
 
 /// The part of `memory_limit` that buffers checkpoints and compactions. The rest holds changes.
 const TRANSFER_DIVISOR: u64 = 4;
@@ -37,14 +43,14 @@ pub struct PageServerSettings {
     /// Longest time between two checkpoints of a shard that changes
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     pub checkpoint_interval: Duration,
-    /// Size of a shard's changes that starts a checkpoint early
-    #[arg(long, value_name = "SIZE", default_value = "32MiB")]
-    pub checkpoint_size: ByteSize,
+    /// Size of a shard's changes that starts a checkpoint early [default: 1/32 of memory_limit, from 32MiB to 128MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub checkpoint_size: Option<ByteSize>,
     /// Memory for changes until they are checkpointed, and for store transfers; the busiest timelines pause as it fills
-    /// [default: an eighth of the machine or cgroup, and at least 512MiB]
+    /// [default: a quarter of the machine or cgroup, and at least 512MiB]
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
-    /// Memory for pages that were recently written or read [default: a quarter of what memory_limit
+    /// Memory for pages that were recently written or read [default: a third of what memory_limit
     /// leaves of the machine or cgroup, and at least 128MiB]
     #[arg(long, value_name = "SIZE")]
     pub cache_size: Option<ByteSize>,
@@ -65,7 +71,7 @@ impl PageServerSettings {
     fn resolve_memory_limit(&self) -> ByteSize {
         self.memory_limit.unwrap_or_else(|| {
             let limit_bytes = find_memory_limit().map_or(0, |limit| limit.0);
-            ByteSize(limit_bytes / 8).max(MIN_DEFAULT_MEMORY_LIMIT)
+            ByteSize(limit_bytes / 4).max(MIN_DEFAULT_MEMORY_LIMIT)
         })
     }
 
@@ -80,7 +86,7 @@ impl PageServerSettings {
         let memory_limit = self.resolve_memory_limit();
         let other_bytes = memory_limit.0.saturating_add(BASE_MEMORY.0);
         let limit_bytes = find_memory_limit().map_or(0, |limit| limit.0);
-        let default_size = ByteSize(limit_bytes.saturating_sub(other_bytes) / 4);
+        let default_size = ByteSize(limit_bytes.saturating_sub(other_bytes) / 3);
         let cache_size = self
             .cache_size
             .unwrap_or(default_size.max(MIN_DEFAULT_CACHE_SIZE));
@@ -95,12 +101,12 @@ impl PageServerSettings {
     }
 
     pub(crate) fn to_replay_settings(&self) -> anyhow::Result<ReplaySettings> {
-        let Self {
-            checkpoint_interval,
-            checkpoint_size,
-            ..
-        } = *self;
-        let memory_limit = self.resolve_memory_limit();
+        let (checkpoint_interval, memory_limit) =
+            (self.checkpoint_interval, self.resolve_memory_limit());
+        let checkpoint_size = self.checkpoint_size.unwrap_or_else(|| {
+            ByteSize(memory_limit.0 / CHECKPOINT_DIVISOR)
+                .clamp(MIN_DEFAULT_CHECKPOINT_SIZE, MAX_DEFAULT_CHECKPOINT_SIZE)
+        });
         ensure!(
             (Duration::from_millis(50)..=Duration::from_hours(24)).contains(&checkpoint_interval),
             "checkpoint_interval is {checkpoint_interval:?}, expected 50ms to 24h"

@@ -15,7 +15,7 @@ use walbroker_core::timeouts::HANDOVER_CHECKPOINT_TIMEOUT;
 use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_page_core::{
     Checkpoint, CheckpointView, STEADY_CHECKPOINT_INTERVALS, StoreTask, TaskEvent, TaskId,
-    WriteOutcome, compute_merge_delay, may_defer_merge, must_merge_yield,
+    WriteOutcome, compute_min_run_count, may_defer_merge, must_merge_yield,
 };
 use walbroker_proto::Identity;
 use walbroker_proto::v1::CheckpointShardRequest;
@@ -286,7 +286,7 @@ impl Worker {
             let job = timeout(STEADY_CHECKPOINT_INTERVALS.end, jobs.recv()).await;
             let interval = start_time.elapsed();
             *self.checkpoint_interval.lock() = interval;
-            writer.set_merge_delay(compute_merge_delay(self.id.shard, interval));
+            writer.set_min_run_count(compute_min_run_count(self.id.shard, interval));
             let Ok(job) = job else {
                 // The shard is idle, so a delayed merge starts.
                 run_added.notify_one();
@@ -416,14 +416,24 @@ impl WriteContext for Worker {
         self.shared.write_outcomes.lock().push(outcome);
     }
 
-    fn wait_for_merge_turn(&self, run_count: usize) -> BoxFuture<'_, MergePermit> {
+    fn report_latency(&self, duration: Duration) {
+        self.shared.merge_link_gate.record_latency(duration);
+        self.shared.prefetch_gate.record_latency(duration);
+    }
+
+    fn wait_for_merge_turn(
+        &self,
+        run_count: usize,
+        queue_time: Instant,
+    ) -> BoxFuture<'_, MergePermit> {
         let may_defer = may_defer_merge(run_count, *self.checkpoint_interval.lock());
         Box::pin(async move {
             if may_defer {
                 self.shared.merge_gate.wait_for_turn().await;
             }
             match must_merge_yield(run_count) {
-                true => Box::new(self.shared.merge_link_gate.acquire_permit().await) as MergePermit,
+                true => Box::new(self.shared.merge_link_gate.acquire_permit(queue_time).await)
+                    as MergePermit,
                 false => Box::new(()),
             }
         })

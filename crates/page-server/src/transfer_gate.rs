@@ -1,11 +1,16 @@
 //! Makes merges and prefetches yield the link to checkpoints. See `journal/bug-rack-return-collapses-page-servers.md`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use walbroker_page_core::{MAX_DEFERRED_INTERVAL, compute_deferred_pause, compute_transfer_limit};
+use walbroker_page_core::{
+    MAX_DEFERRED_INTERVAL, StoreLatency, compute_deferred_pause, compute_transfer_limit,
+};
 
 /// Only the first waiting transfer polls.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -15,20 +20,40 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct TransferGate {
     /// The last call of [`Self::record_slow_checkpoint`].
     slow_time: Mutex<Option<Instant>>,
-    /// When each admitted transfer stops counting. The lock orders the waiting ones.
-    expiries: tokio::sync::Mutex<Vec<Arc<Mutex<Instant>>>>,
+    latency: Mutex<StoreLatency>,
+    /// When each admitted transfer stops counting.
+    expiries: Mutex<Vec<Arc<Mutex<Instant>>>>,
+    /// The waiting transfers, each with its `queue_time` and a unique number.
+    queue: watch::Sender<BTreeSet<(Instant, u64)>>,
+    entry_count: AtomicU64,
+}
+
+/// Leaves [`TransferGate::queue`] when it is dropped.
+struct QueueEntry<'a> {
+    gate: &'a TransferGate,
+    key: (Instant, u64),
+}
+
+impl Drop for QueueEntry<'_> {
+    fn drop(&mut self) {
+        self.gate
+            .queue
+            .send_modify(|queue| _ = queue.remove(&self.key));
+    }
 }
 
 /// Held for the duration of a transfer.
 pub(crate) struct TransferPermit {
     start_time: Instant,
+    latency: StoreLatency,
     expiry: Arc<Mutex<Instant>>,
 }
 
 impl Drop for TransferPermit {
     fn drop(&mut self) {
         let (now, mut expiry) = (Instant::now(), self.expiry.lock());
-        *expiry = (*expiry).min(now + compute_deferred_pause(now - self.start_time));
+        let delay = self.latency.compute_transfer_delay(now - self.start_time);
+        *expiry = (*expiry).min(now + compute_deferred_pause(delay));
     }
 }
 
@@ -38,21 +63,47 @@ impl TransferGate {
         *self.slow_time.lock() = Some(Instant::now());
     }
 
-    /// Waits until the next transfer may start. A checkpoint or a transfer that never ends only slows the others.
-    pub(crate) async fn acquire_permit(&self) -> TransferPermit {
-        let mut expiries = self.expiries.lock().await;
+    /// Records a small write that has taken `duration`.
+    pub(crate) fn record_latency(&self, duration: Duration) {
+        let is_deferring = self.compute_limit() == 1;
+        self.latency.lock().record_request(duration, is_deferring);
+    }
+
+    pub(crate) fn get_latency(&self) -> StoreLatency {
+        *self.latency.lock()
+    }
+
+    fn compute_limit(&self) -> usize {
+        compute_transfer_limit((self.slow_time.lock()).map_or(Duration::MAX, |time| time.elapsed()))
+    }
+
+    /// Waits until the next transfer may start, in the order of `queue_time`. A checkpoint or a transfer that
+    /// never ends only slows the others.
+    pub(crate) async fn acquire_permit(&self, queue_time: Instant) -> TransferPermit {
+        let key = (queue_time, self.entry_count.fetch_add(1, Relaxed));
+        self.queue.send_modify(|queue| _ = queue.insert(key));
+        let (_entry, mut queue) = (QueueEntry { gate: self, key }, self.queue.subscribe());
         loop {
-            let start_time = Instant::now();
-            expiries.retain(|expiry| *expiry.lock() > start_time);
-            let idle_duration =
-                (self.slow_time.lock()).map_or(Duration::MAX, |time| time.elapsed());
-            if expiries.len() < compute_transfer_limit(idle_duration) {
-                let expiry = Arc::new(Mutex::new(start_time + MAX_DEFERRED_INTERVAL));
-                expiries.push(expiry.clone());
-                return TransferPermit { start_time, expiry };
+            drop(queue.wait_for(|queue| queue.first() == Some(&key)).await);
+            if let Some(permit) = self.try_acquire_permit() {
+                return permit;
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    fn try_acquire_permit(&self) -> Option<TransferPermit> {
+        let (start_time, mut expiries) = (Instant::now(), self.expiries.lock());
+        expiries.retain(|expiry| *expiry.lock() > start_time);
+        (expiries.len() < self.compute_limit()).then(|| {
+            let expiry = Arc::new(Mutex::new(start_time + MAX_DEFERRED_INTERVAL));
+            expiries.push(expiry.clone());
+            TransferPermit {
+                start_time,
+                latency: self.get_latency(),
+                expiry,
+            }
+        })
     }
 }
 
@@ -72,7 +123,7 @@ mod tests {
             }
         };
         let run_transfer = async |&seconds| {
-            let _permit = gate.acquire_permit().await;
+            let _permit = gate.acquire_permit(Instant::now()).await;
             let start_seconds = start_time.elapsed().as_secs();
             sleep(Duration::from_secs(seconds)).await;
             start_seconds
@@ -85,6 +136,38 @@ mod tests {
     async fn slow_transfer_leaves_the_link_idle_and_a_hanging_one_blocks_no_other() {
         assert_eq!(run_transfers(0, &[1, 3, 1000, 0]).await, [0; 4]);
         assert_eq!(run_transfers(60, &[1, 3, 1000, 0]).await, [0, 1, 10, 30]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn merge_that_has_started_ends_before_the_next_starts() {
+        let (gate, start_time) = (TransferGate::default(), Instant::now());
+        let run_merge = async |delay_millis| {
+            sleep(Duration::from_millis(delay_millis)).await;
+            let (queue_time, mut upload) = (Instant::now(), None);
+            for _ in 0..3 {
+                gate.record_slow_checkpoint();
+                let permit = gate.acquire_permit(queue_time).await;
+                upload = Some(tokio::spawn(async move {
+                    sleep(Duration::from_secs(1)).await;
+                    drop(permit);
+                }));
+            }
+            upload.unwrap().await.unwrap();
+            start_time.elapsed().as_secs()
+        };
+        assert_eq!(join_all([0, 1, 2].map(run_merge)).await, [3, 6, 9]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfer_that_only_waits_for_the_stores_latency_causes_no_pause() {
+        let (gate, duration) = (TransferGate::default(), Duration::from_secs(2));
+        gate.record_slow_checkpoint();
+        (0..100).for_each(|_| gate.record_latency(Duration::from_millis(600)));
+        let permit = gate.acquire_permit(Instant::now()).await;
+        sleep(duration).await;
+        drop(permit);
+        let next_permit = gate.try_acquire_permit();
+        assert!(next_permit.is_some() && gate.try_acquire_permit().is_none());
     }
 
     #[tokio::test(start_paused = true)]

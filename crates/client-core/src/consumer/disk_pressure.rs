@@ -13,6 +13,12 @@ pub(super) fn is_checkpoint_urgent(load: &NodeLoad) -> bool {
     load.needs_checkpoint() && load.disk_used_bytes > limit_bytes
 }
 
+/// Returns how many bytes may wait for checkpoints on an urgent node: an eighth of its free space. Incomplete
+/// segments often fill its disk, and frequent checkpoints would then release almost nothing.
+pub(super) fn compute_max_retained_bytes(load: &NodeLoad) -> u64 {
+    load.disk_budget_bytes.saturating_sub(load.disk_used_bytes) / 8
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

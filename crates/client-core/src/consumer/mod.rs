@@ -20,7 +20,7 @@ mod tests;
 mod zones;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use walbroker_catalog::{Catalog, NodeState, TimelineSpec};
@@ -33,7 +33,7 @@ use walbroker_core::protocol::{
 use walbroker_core::{CatalogVersion, Instant, Lsn, Membership, NodeId, Term, TimelineId};
 
 use self::context::Context;
-use self::disk_pressure::is_checkpoint_urgent;
+use self::disk_pressure::{compute_max_retained_bytes, is_checkpoint_urgent};
 use self::lease::Role;
 use self::nodes::NodeTable;
 pub use self::output::{
@@ -70,7 +70,7 @@ pub struct Consumer {
     missing_sources: MissingSources,
     /// Whether a node's status has changed since all streams were reviewed.
     needs_review: bool,
-    checkpoint_requesters: BTreeSet<NodeId>,
+    checkpoint_requesters: BTreeMap<NodeId, u64>,
     publishable_timelines: Vec<TimelineId>,
 }
 
@@ -398,8 +398,9 @@ impl Consumer {
         self.streams.as_slice().iter().map(|stream| stream.timeline)
     }
 
-    /// Returns the log nodes that ask for a checkpoint because of disk pressure.
-    pub fn get_checkpoint_requesters(&self) -> &BTreeSet<NodeId> {
+    /// Returns the log nodes that ask for a checkpoint because of disk pressure, each with the bytes that it
+    /// may retain for all consumers before their checkpoints are worth their cost.
+    pub fn get_checkpoint_requesters(&self) -> &BTreeMap<NodeId, u64> {
         &self.checkpoint_requesters
     }
 
@@ -504,7 +505,7 @@ impl Consumer {
 
     fn handle_heartbeat(&mut self, id: NodeId, heartbeat: &Heartbeat) {
         if is_checkpoint_urgent(&heartbeat.load) {
-            self.checkpoint_requesters.insert(id);
+            (self.checkpoint_requesters).insert(id, compute_max_retained_bytes(&heartbeat.load));
         } else {
             self.checkpoint_requesters.remove(&id);
         }

@@ -4,7 +4,7 @@
 mod arguments;
 
 use std::borrow::Borrow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -97,6 +97,8 @@ pub struct LogConsumer {
     applied_catalog: Arc<Catalog>,
     /// The queries for the next batch. `None` until a shard is watched.
     queries: Option<Vec<TimelineId>>,
+    /// The keys of [`Consumer::get_checkpoint_requesters`] at the last tick.
+    checkpoint_requesters: BTreeSet<NodeId>,
     clock: Clock,
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -135,6 +137,7 @@ impl LogConsumer {
             sessions,
             catalog,
             applied_catalog,
+            checkpoint_requesters: BTreeSet::new(),
             clock: Clock::start(),
             timer: None,
         })
@@ -291,6 +294,12 @@ impl LogConsumer {
 
     /// Returns the log nodes that ask for a checkpoint because of disk pressure.
     pub fn get_checkpoint_requesters(&self) -> &BTreeSet<NodeId> {
+        &self.checkpoint_requesters
+    }
+
+    /// For page servers: see [`Consumer::get_checkpoint_requesters`].
+    #[doc(hidden)]
+    pub fn get_retention_limits(&self) -> &BTreeMap<NodeId, u64> {
         self.consumer.get_checkpoint_requesters()
     }
 
@@ -401,6 +410,10 @@ impl LogConsumer {
             }
         }
         self.consumer.handle_tick(now);
+        let requesters = self.consumer.get_checkpoint_requesters().keys();
+        if !requesters.clone().eq(&self.checkpoint_requesters) {
+            self.checkpoint_requesters = requesters.copied().collect();
+        }
     }
 }
 

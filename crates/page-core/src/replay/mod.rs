@@ -283,19 +283,23 @@ impl Replay {
     }
 
     /// Starts a checkpoint of shard `id` if one is due.
-    /// `needs_checkpoint` tells whether a log node of a timeline is short of disk space.
+    /// `needs_checkpoint` receives each changed timeline with its log bytes since the last checkpoint, and tells
+    /// whether a log node that is short of disk space needs those and the previous ones released.
     pub fn poll_checkpoint(
         &mut self,
         now: Instant,
         id: ShardId,
-        needs_checkpoint: impl Fn(TimelineId) -> bool,
+        mut needs_checkpoint: impl FnMut(TimelineId, u64) -> bool,
     ) -> Option<Arc<Checkpoint>> {
         let size_threshold = self.get_size_threshold();
         let shard = self.shards.get_mut(&id).expect(SHARD_INVARIANT);
         let is_full = shard.memory_bytes >= size_threshold || !shard.paused_timelines.is_empty();
         let is_needed_by_log_node = || {
-            (shard.timelines.iter())
-                .any(|id| needs_checkpoint(*id) && self.timelines[id].has_changes())
+            shard.timelines.iter().any(|id| {
+                let timeline = &self.timelines[id];
+                timeline.has_changes()
+                    && needs_checkpoint(*id, timeline.position.lsn - timeline.durable_lsn)
+            })
         };
         if !shard
             .schedule
@@ -308,8 +312,9 @@ impl Replay {
         Some(checkpoint)
     }
 
-    /// From a quarter of the memory that followed shards leave, the larger shards are checkpointed
-    /// whatever their size, so that no stream is paused while the object store keeps up.
+    /// From a quarter of the memory that followed shards leave, the largest shard is checkpointed whatever its
+    /// size, so that no stream is paused while the object store keeps up. One at a time gives the largest
+    /// checkpoints, which omit the most overwritten bytes. If that is too slow, all above the mean start.
     fn get_size_threshold(&self) -> usize {
         let ReplaySettings {
             checkpoint_bytes,
@@ -317,12 +322,18 @@ impl Replay {
             ..
         } = self.settings;
         let owned_bytes = self.memory.total_bytes - self.memory.followed_bytes;
-        if owned_bytes < (memory_limit_bytes.saturating_sub(self.memory.followed_bytes) / 4).max(1)
-        {
-            return checkpoint_bytes;
-        }
-        let owned_shards = self.shards.values().filter(|shard| !shard.is_followed);
-        checkpoint_bytes.min(owned_bytes / owned_shards.count())
+        let quarter_bytes = memory_limit_bytes.saturating_sub(self.memory.followed_bytes) / 4;
+        let mut owned_shards = self.shards.values().filter(|shard| !shard.is_followed);
+        let threshold = if owned_bytes < quarter_bytes.max(1) {
+            None
+        } else if owned_bytes >= quarter_bytes + quarter_bytes / 4 {
+            Some(owned_bytes / owned_shards.count())
+        } else {
+            owned_shards.try_fold(0, |max_bytes, shard| {
+                (shard.pending.is_none()).then_some(shard.memory_bytes.max(max_bytes))
+            })
+        };
+        checkpoint_bytes.min(threshold.unwrap_or(usize::MAX))
     }
 
     /// Records that the manifest of the started checkpoint is committed, and returns that

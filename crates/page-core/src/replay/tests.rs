@@ -73,7 +73,7 @@ impl ApplyOutcome {
 }
 
 fn poll_after(replay: &mut Replay, elapsed: Duration) -> Option<Arc<Checkpoint>> {
-    replay.poll_checkpoint(Instant::ZERO + elapsed, SHARD, |_| false)
+    replay.poll_checkpoint(Instant::ZERO + elapsed, SHARD, |_, _| false)
 }
 
 #[test]
@@ -151,13 +151,56 @@ fn log_node_request_is_rate_limited_and_concerns_only_its_timelines() {
     let mut is_checkpointed = |seconds, requested| {
         apply_bytes(&mut replay, BUSY, b"text");
         let now = Instant::ZERO + Duration::from_secs(seconds);
-        let checkpoint = replay.poll_checkpoint(now, SHARD, |timeline| timeline == requested);
+        let checkpoint = replay.poll_checkpoint(now, SHARD, |timeline, _| timeline == requested);
         checkpoint.map(|_| replay.handle_commit(SHARD)).is_some()
     };
     assert!(!is_checkpointed(0, QUIET));
     assert!(is_checkpointed(2, BUSY));
     assert!(!is_checkpointed(3, BUSY));
     assert!(is_checkpointed(4, BUSY));
+}
+
+/// Returns the mean bytes of the checkpoints of 16 equal shards, which commit after `pending_count` records,
+/// and the most memory that they take.
+fn measure_checkpoint_bytes(pending_count: u32) -> (usize, usize) {
+    let mut replay = Replay::new(ReplaySettings {
+        checkpoint_bytes: usize::MAX,
+        memory_limit_bytes: 64 << 20,
+        ..create_replay().settings
+    });
+    let get_timeline = |index: u32| TimelineId::from(u128::from(index));
+    for index in 0..16 {
+        replay.add_shard(Instant::ZERO, ShardId(index));
+        let position = ReplayPosition {
+            timeline: get_timeline(index),
+            ..ReplayPosition::default()
+        };
+        replay.add_timeline(ShardId(index), position);
+    }
+    let (mut commits, mut sizes, mut max_bytes) = (Vec::new(), Vec::new(), 0);
+    for number in 0..40_000 {
+        let (shard, record) = (ShardId(number % 16), encode_update(number, &[1; PAGE_SIZE]));
+        assert!(!apply_bytes(&mut replay, get_timeline(shard.0), &record).must_pause());
+        max_bytes = max_bytes.max(replay.get_memory_bytes());
+        if let Some(checkpoint) = replay.poll_checkpoint(Instant::ZERO, shard, |_, _| false) {
+            sizes.push(checkpoint.timelines[0].pages.get_memory_bytes());
+            commits.push((number + pending_count, shard));
+        }
+        for (_, shard) in commits.extract_if(.., |commit| commit.0 == number) {
+            replay.handle_commit(shard);
+        }
+    }
+    (sizes.iter().sum::<usize>() / sizes.len(), max_bytes)
+}
+
+#[test]
+fn short_memory_gives_checkpoints_of_nearly_twice_the_mean_shard() {
+    let (mean_bytes, max_bytes) = measure_checkpoint_bytes(100);
+    assert!(mean_bytes > 1700 << 10, "{mean_bytes}");
+    assert!(max_bytes < 22 << 20, "{max_bytes}");
+    // One checkpoint at a time would fall behind this store.
+    let (_, max_bytes) = measure_checkpoint_bytes(1000);
+    assert!(max_bytes < 32 << 20, "{max_bytes}");
 }
 
 #[test]
@@ -184,7 +227,7 @@ fn quiet_timelines_fill_the_whole_memory_beside_busy_ones_without_checkpoints() 
         for second in 0..360 {
             let now = Instant::ZERO + Duration::from_secs(second.into());
             if !replay.shards[&SHARD].is_followed {
-                replay.poll_checkpoint(now, SHARD, |_| false);
+                replay.poll_checkpoint(now, SHARD, |_, _| false);
             }
             if let Some((shard, timeline)) = replay.poll_discard(now) {
                 assert!(busy.contains(&timeline), "discarded after {second} s");
@@ -239,7 +282,7 @@ fn checkpoints_that_outlast_the_stall_timeout_advance_the_largest_timeline() {
             if !replay.shards[&SHARD].paused_timelines.contains_key(&QUIET) {
                 apply_bytes(&mut replay, QUIET, &records.next().unwrap());
             }
-            replay.poll_checkpoint(now, SHARD, |_| false);
+            replay.poll_checkpoint(now, SHARD, |_, _| false);
             if let Some((shard, timeline)) = replay.poll_discard(now) {
                 replay.set_followed(shard, true);
                 replay.discard_timeline(ReplayPosition {
@@ -273,7 +316,7 @@ fn changes_are_discarded_only_in_a_stall_and_for_a_smaller_timeline() {
             apply_bytes(replay, QUIET, &encode_update(0, b"data"));
         }
         let now = Instant::ZERO + Duration::from_secs(second);
-        replay.poll_checkpoint(now, SHARD, |_| false);
+        replay.poll_checkpoint(now, SHARD, |_, _| false);
         replay.poll_discard(now)
     };
     for second in 0..100 {

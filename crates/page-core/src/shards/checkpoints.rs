@@ -1,5 +1,6 @@
 //! The checkpoints of claimed shards.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use walbroker_core::{Instant, ShardId};
@@ -91,12 +92,23 @@ impl<V: CheckpointView> ShardTable<V> {
     }
 
     pub(super) fn start_due_checkpoint(&mut self, shard: ShardId) {
-        let requesters = &self.checkpoint_requesters;
-        let needs_checkpoint = |timeline| {
-            !requesters.is_empty()
-                && self.catalog.get_timeline(timeline).is_some_and(|spec| {
-                    (spec.membership.iter_nodes()).any(|node| requesters.contains(&node))
-                })
+        // Each shard may keep an equal part of what a log node tolerates. Releasing less is not worth a run.
+        let (mut retained_bytes, mut shard_count) = (BTreeMap::new(), None);
+        let needs_checkpoint = |timeline, byte_count: u64| {
+            let mut exceeds_limit = |node| {
+                self.checkpoint_requesters
+                    .get(&node)
+                    .is_some_and(|&max_bytes| {
+                        let count =
+                            shard_count.get_or_insert_with(|| self.catalog.iter_shards().count());
+                        let total_bytes = retained_bytes.entry(node).or_insert(0);
+                        *total_bytes += byte_count;
+                        *total_bytes > max_bytes / (*count).max(1) as u64
+                    })
+            };
+            !self.checkpoint_requesters.is_empty()
+                && (self.catalog.get_timeline(timeline))
+                    .is_some_and(|spec| spec.membership.iter_nodes().any(&mut exceeds_limit))
         };
         if let Some(checkpoint) = (self.replay).poll_checkpoint(self.now, shard, needs_checkpoint) {
             self.commands.push(ShardCommand::WriteCheckpoint {

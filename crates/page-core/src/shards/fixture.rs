@@ -1,6 +1,5 @@
 //! Page servers that share one timeline's log and manifest chain, and whose steps a test orders.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -259,7 +258,7 @@ impl Fleet {
     }
 
     pub(super) fn handle_tick(&mut self, index: usize) {
-        (self.servers[index].table).handle_tick(self.now, &BTreeSet::new());
+        (self.servers[index].table).handle_tick(self.now, &BTreeMap::new());
         self.execute_commands(index);
     }
 

@@ -91,7 +91,7 @@ pub struct ShardTable<V> {
     /// The shards whose next view may lack a checkpoint that this server has reported.
     diverged_shards: BTreeSet<ShardId>,
     /// The log nodes that are short of disk space.
-    checkpoint_requesters: BTreeSet<NodeId>,
+    checkpoint_requesters: BTreeMap<NodeId, u64>,
     tick_time: Option<Instant>,
     change_budgets: ChangeBudgets,
     write_progress: WriteProgress,
@@ -111,7 +111,7 @@ impl<V: CheckpointView> ShardTable<V> {
             replay: Replay::new(settings.replay),
             unknown_timelines: BTreeSet::new(),
             diverged_shards: BTreeSet::new(),
-            checkpoint_requesters: BTreeSet::new(),
+            checkpoint_requesters: BTreeMap::new(),
             tick_time: None,
             change_budgets: ChangeBudgets::default(),
             write_progress: WriteProgress::default(),
@@ -133,8 +133,8 @@ impl<V: CheckpointView> ShardTable<V> {
     }
 
     /// Applies the timeouts, and starts due checkpoints. `checkpoint_requesters` are the log nodes
-    /// that are short of disk space.
-    pub fn handle_tick(&mut self, now: Instant, checkpoint_requesters: &BTreeSet<NodeId>) {
+    /// that are short of disk space, each with the bytes that it may retain for the checkpoints of all shards.
+    pub fn handle_tick(&mut self, now: Instant, checkpoint_requesters: &BTreeMap<NodeId, u64>) {
         self.now = now;
         self.checkpoint_requesters.clone_from(checkpoint_requesters);
         self.advance_timelines();

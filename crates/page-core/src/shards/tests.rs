@@ -469,7 +469,7 @@ fn evicted_server_releases_large_shards_within_seconds() {
     let mut run_seconds = |catalog: &Catalog, second_count: u32| {
         table.handle_catalog(table.now, Arc::new(catalog.clone()));
         for _ in 0..20 * second_count {
-            table.handle_tick(table.now + Duration::from_millis(50), &BTreeSet::new());
+            table.handle_tick(table.now + Duration::from_millis(50), &Default::default());
         }
         table.slots.len()
     };
@@ -482,4 +482,25 @@ fn evicted_server_releases_large_shards_within_seconds() {
     changes.push(Change::ChangeFollowers(FollowerChange::Evict(PAGE_SERVER)));
     catalog.apply_changes(changes).unwrap();
     assert_eq!(run_seconds(&catalog, 13), 0);
+}
+
+/// The shard is one of 48, and its unreleased log has 1,017 bytes.
+#[test]
+fn log_node_gets_an_early_checkpoint_only_if_that_releases_enough() {
+    for (max_bytes, is_expected) in [(48 * 1017, false), (48 * 1016, true), (0, true)] {
+        let mut fleet = Fleet::new(true);
+        fleet.append_update(0, 0, &[1; 1000]);
+        fleet.handle_tick(0);
+        fleet.wake_timeline(0);
+        fleet.deliver_bytes(0, usize::MAX);
+        let requesters = (fleet.spec.membership.iter_nodes()).map(|node| (node, max_bytes));
+        let table = &mut fleet.servers[0].table;
+        table.handle_tick(table.now, &requesters.collect());
+        let is_checkpoint = |command: &_| matches!(command, ShardCommand::WriteCheckpoint { .. });
+        assert_eq!(
+            table.take_commands().iter().any(is_checkpoint),
+            is_expected,
+            "{max_bytes}"
+        );
+    }
 }

@@ -335,7 +335,7 @@ impl Server {
         for outcome in self.shared.write_outcomes.lock().drain(..) {
             self.shards.handle_write_outcome(self.clock.now(), outcome);
         }
-        (self.shards).handle_tick(self.clock.now(), self.consumer.get_checkpoint_requesters());
+        (self.shards).handle_tick(self.clock.now(), self.consumer.get_retention_limits());
         self.answer_checkpoint_waiters();
         self.publish_status();
     }
@@ -419,7 +419,9 @@ impl Server {
     fn publish_store_status(&self, now: Instant) {
         let shared = &self.shared;
         *shared.write_status.lock() = self.shards.get_write_status(now);
-        let is_slow = is_checkpoint_slow(self.shards.get_replay().get_pending_duration(now));
+        let pending_duration = self.shards.get_replay().get_pending_duration(now);
+        let latency = shared.merge_link_gate.get_latency();
+        let is_slow = is_checkpoint_slow(latency.compute_checkpoint_delay(pending_duration));
         shared.has_slow_checkpoint.store(is_slow, Ordering::Relaxed);
         if is_slow || shared.has_slow_peer.load(Ordering::Relaxed) {
             shared.prefetch_gate.record_slow_checkpoint();

@@ -2,16 +2,28 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use walbroker_page_core::{CheckpointView, PAGE_SIZE, ReplayPosition, has_page_image};
 
 use super::batch::PageBatch;
 use super::block::PageKey;
 use super::page_cursor::PageCursor;
+use super::part::PART_BYTES;
 use super::run::Run;
 use super::run_writer::RunWriter;
 use super::time_slice::TimeSlice;
 use super::view::ShardView;
 use super::writer::CheckpointError;
+
+/// A merge keeps its priority for this many parts, so that it ends before others start. A longer one then
+/// queues again, and starves none.
+const QUANTUM_PART_COUNT: usize = 32;
+
+/// In a batch, the smallest pages take this multiple of their stored size.
+const MAX_BATCH_EXPANSION: u64 = 3;
+
+/// Cached pages can be larger than the inputs, and must not split a small merge into tiny parts.
+const MIN_BATCH_BYTES: usize = 256 << 10;
 
 impl RunWriter {
     /// Merges the runs of `inputs`. `get_latest` returns the last committed view, whose later runs are in
@@ -33,11 +45,19 @@ impl RunWriter {
         let deleted = (!is_complete).then(|| Vec::from_iter(inputs.list_deleted_timelines()));
         let timelines = Vec::from_iter(positions.iter().map(|position| position.timeline));
         let mut pages = PageCursor::new(inputs);
-        let mut next_page = pages.read_next_page(&self.objects).await?;
+        let stored_bytes: u64 = inputs.runs.iter().map(|run| run.byte_count).sum();
+        let batch_bytes =
+            ((MAX_BATCH_EXPANSION * stored_bytes) as usize).clamp(MIN_BATCH_BYTES, PART_BYTES);
+        let (mut merge_permit, mut queue_time) =
+            (self.first_turn.take()).unwrap_or_else(|| (Box::new(()), Instant::now()));
+        let (mut next_page, mut part_count) = (None, 0);
         let mut slice = TimeSlice::default();
         loop {
-            let run_count = get_latest().runs.len();
-            let merge_permit = self.objects.context.wait_for_merge_turn(run_count).await;
+            // A batch holds its cached pages, also after their eviction, so it needs its memory first.
+            let reservation = self.reserve_part(batch_bytes, batch_bytes).await;
+            if part_count == 0 {
+                next_page = pages.read_next_page(&self.objects).await?;
+            }
             let (mut batch, latest) = (PageBatch::new(inputs.clone()), get_latest());
             let is_last_input = |run: &Arc<Run>| {
                 inputs
@@ -50,7 +70,7 @@ impl RunWriter {
                 .splitn(2, is_last_input)
                 .nth(1)
                 .expect("the inputs stay in the view");
-            while let Some(page) = next_page.filter(|_| !batch.is_full()) {
+            while let Some(page) = next_page.filter(|_| batch.get_input_bytes() < batch_bytes) {
                 slice.yield_if_due().await;
                 next_page = pages.read_next_page(&self.objects).await?;
                 if timelines.binary_search(&page.timeline).is_err() || has_image(later_runs, page) {
@@ -69,12 +89,9 @@ impl RunWriter {
                 batch.add_page(page, cached.unwrap_or_default());
             }
             let image_bytes = batch.pages.len() * (PAGE_SIZE + 2 * size_of::<PageKey>());
-            let mut part = self
-                .start_part(
-                    batch.get_input_bytes().min(image_bytes),
-                    batch.get_request_bytes(),
-                )
-                .await?;
+            let input_bytes = batch.get_input_bytes();
+            let mut part =
+                self.start_reserved_part(reservation, input_bytes.min(image_bytes), input_bytes)?;
             part.merge_permit = Some(merge_permit);
             let objects = self.objects.clone();
             let part = async move {
@@ -90,6 +107,13 @@ impl RunWriter {
                 return self.finish_run(part.await?, positions, deleted).await;
             }
             self.upload_part(part);
+            part_count += 1;
+            if part_count % QUANTUM_PART_COUNT == 0 {
+                queue_time = Instant::now();
+            }
+            let (context, run_count) = (&self.objects.context, latest.runs.len());
+            drop(latest);
+            merge_permit = context.wait_for_merge_turn(run_count, queue_time).await;
         }
     }
 }

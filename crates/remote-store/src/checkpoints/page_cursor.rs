@@ -37,7 +37,7 @@ impl<'a> PageCursor<'a> {
         Self(cursors.collect())
     }
 
-    /// It may wait for the transfer budget, so the caller must hold no reservation.
+    /// It may read up to [`MAX_REQUEST_BLOCKS`], whose memory the caller reserves.
     pub(super) async fn read_next_page(
         &mut self,
         objects: &ShardStore,
@@ -67,8 +67,6 @@ impl RunCursor<'_> {
         let entries;
         (entries, self.unread_blocks) =
             (self.unread_blocks).split_at(block_count.min(MAX_REQUEST_BLOCKS));
-        let byte_count = entries[entries.len() - 1].range.end - entries[0].range.start;
-        let _reservation = objects.budget.reserve_bytes(byte_count as usize).await;
         let run = self.run.reference.id;
         let blocks = (|| objects.store.read_blocks(objects.shard, run, entries))
             .retry(BACKOFF)

@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use itertools::{EitherOrBoth, Itertools};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
+use tokio::time::Instant;
 use walbroker_catalog::Catalog;
 use walbroker_core::{FormatLevel, ShardId, TimelineId};
 use walbroker_page_core::{Checkpoint, CheckpointView, ReplayPosition, WriteOutcome};
@@ -49,6 +50,9 @@ pub trait WriteContext: Send + Sync {
     /// previous manifest counts as a failed attempt.
     fn report_write(&self, _outcome: WriteOutcome) {}
 
+    /// Receives the time of each manifest's write, with its retries.
+    fn report_latency(&self, _duration: Duration) {}
+
     /// Returns the latest known catalog. Its format level decides whether runs may be sparse and manifests
     /// deleted, and its expired log whether a lost run can be rebuilt.
     fn get_catalog(&self) -> Arc<Catalog>;
@@ -56,8 +60,12 @@ pub trait WriteContext: Send + Sync {
     /// Returns `page` at any LSN, so that a compaction need not read the changes below it.
     fn find_cached_page(&self, page: PageKey) -> Option<PageContent>;
 
-    /// Precedes each part of a merge, while the shard has `run_count` runs.
-    fn wait_for_merge_turn(&self, _run_count: usize) -> BoxFuture<'_, MergePermit> {
+    /// Precedes each part of a merge, while the shard has `run_count` runs. An earlier `queue_time` has priority.
+    fn wait_for_merge_turn(
+        &self,
+        _run_count: usize,
+        _queue_time: Instant,
+    ) -> BoxFuture<'_, MergePermit> {
         Box::pin(async { Box::new(()) as MergePermit })
     }
 
@@ -193,6 +201,8 @@ pub(super) struct RunWriter {
     pub(super) objects: Arc<ShardStore>,
     id: RunId,
     pub(super) is_base: bool,
+    /// The permit of a merge's first part, and the `queue_time` with which it was acquired.
+    pub(super) first_turn: Option<(MergePermit, Instant)>,
     part_count: u32,
     uploads: JoinSet<Result<PartIndex, CheckpointError>>,
     stored_parts: Vec<PartIndex>,
@@ -208,6 +218,7 @@ impl RunWriter {
             objects,
             id,
             is_base,
+            first_turn: None,
             part_count: 0,
             uploads: JoinSet::new(),
             stored_parts: Vec::new(),
@@ -270,16 +281,38 @@ impl RunWriter {
     }
 
     /// Waits for the memory of the next part, which takes about `output_bytes` and is built from
-    /// `fetched_bytes`. It fails if an earlier part has failed.
+    /// `input_bytes`. It fails if an earlier part has failed.
     pub(super) async fn start_part(
         &mut self,
         output_bytes: usize,
-        fetched_bytes: usize,
+        input_bytes: usize,
     ) -> Result<Part, CheckpointError> {
+        let reservation = self.reserve_part(output_bytes, input_bytes).await;
+        self.start_reserved_part(reservation, output_bytes, input_bytes)
+    }
+
+    /// Does the waiting of [`Self::start_part`].
+    pub(super) async fn reserve_part(
+        &self,
+        output_bytes: usize,
+        input_bytes: usize,
+    ) -> Vec<OwnedSemaphorePermit> {
         let budget = &self.objects.budget;
         let capacity = budget.buffers.compute_capacity(output_bytes);
-        let reservation = budget.reserve_bytes(capacity + fetched_bytes).await;
-        let buffer = budget.buffers.take_buffer(capacity);
+        budget.reserve_bytes(capacity + input_bytes).await
+    }
+
+    /// Does the rest of [`Self::start_part`], and releases the excess of `reservation`.
+    pub(super) fn start_reserved_part(
+        &mut self,
+        mut reservation: Vec<OwnedSemaphorePermit>,
+        output_bytes: usize,
+        input_bytes: usize,
+    ) -> Result<Part, CheckpointError> {
+        let buffers = &self.objects.budget.buffers;
+        let capacity = buffers.compute_capacity(output_bytes);
+        shrink_reservation(&mut reservation, capacity + input_bytes);
+        let buffer = buffers.take_buffer(capacity);
         while let Some(result) = self.uploads.try_join_next() {
             self.record_upload(result)?;
         }
@@ -307,10 +340,7 @@ impl RunWriter {
             let (index, data) = builder.finish_part();
             // The fetched blocks are freed, so the next part need not wait for this upload.
             let buffers = &objects.budget.buffers;
-            let held_bytes = buffers.compute_capacity(data.len());
-            for permit in &mut reservation {
-                drop(permit.split(permit.num_permits().saturating_sub(held_bytes)));
-            }
+            shrink_reservation(&mut reservation, buffers.compute_capacity(data.len()));
             let key = id.format_part_key(objects.shard, index.number);
             objects
                 .create_with_retries(&key, buffers.share_buffer(data), WriteOutcome::RunFailure)
@@ -396,6 +426,12 @@ impl RunWriter {
             Err(_) => return Err(CheckpointError::Fenced),
         }
         Ok(())
+    }
+}
+
+fn shrink_reservation(reservation: &mut [OwnedSemaphorePermit], max_bytes: usize) {
+    for permit in reservation {
+        drop(permit.split(permit.num_permits().saturating_sub(max_bytes)));
     }
 }
 

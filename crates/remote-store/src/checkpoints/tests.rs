@@ -1,5 +1,6 @@
 mod lost_objects;
 mod manifest_retention;
+mod merge_waits;
 mod page_lists;
 mod positions;
 

@@ -3,10 +3,12 @@
 mod verification;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::{Mutex, MutexGuard, OnceCell, watch};
+use tokio::time::Instant;
 use walbroker_core::{CatalogVersion, FormatLevel};
 use walbroker_page_core::{Checkpoint, WriteOutcome, plan_compaction};
 
@@ -78,7 +80,9 @@ pub struct ShardWriter {
     /// Held for a commit, and to add to `active_runs`.
     chain_end: Mutex<ChainEnd>,
     active_runs: parking_lot::Mutex<BTreeSet<RunId>>,
-    merge_delay_count: AtomicUsize,
+    min_run_count: AtomicUsize,
+    /// Held by the merge that waits for its first turn.
+    planning_lock: Mutex<()>,
     last_commit: watch::Sender<ShardView>,
     /// Held for a cross-check. It is locked before `chain_end`.
     verified_manifest: Mutex<VerifiedManifest>,
@@ -158,7 +162,8 @@ impl ShardWriter {
             objects,
             chain_end: Mutex::new(chain_end),
             active_runs: parking_lot::Mutex::default(),
-            merge_delay_count: AtomicUsize::new(0),
+            min_run_count: AtomicUsize::new(0),
+            planning_lock: Mutex::default(),
             last_commit: watch::Sender::new(view.clone()),
             verified_manifest: Mutex::default(),
             chain_end_confirmation: OnceCell::new(),
@@ -194,9 +199,9 @@ impl ShardWriter {
         self.commit_runs(&mut chain_end, runs).await
     }
 
-    /// Sets the `delay_count` of [`plan_compaction`], which is 0 at first.
-    pub fn set_merge_delay(&self, delay_count: usize) {
-        self.merge_delay_count.store(delay_count, Relaxed);
+    /// Sets the `min_run_count` of [`plan_compaction`], which is 0 at first.
+    pub fn set_min_run_count(&self, min_run_count: usize) {
+        self.min_run_count.store(min_run_count, Relaxed);
     }
 
     /// Merges the runs that [`plan_compaction`] selects, and returns `None` if there are none. The
@@ -205,14 +210,21 @@ impl ShardWriter {
         &self,
         is_purge_due: bool,
     ) -> Result<Option<Compaction>, CheckpointError> {
+        let planning_guard = self.planning_lock.lock().await;
+        let latest = self.lock_chain_end().await?.view.clone();
+        if self.plan_merge(&latest, is_purge_due).is_none() {
+            return Ok(None);
+        }
+        // The inputs are chosen after the wait, so that they include the runs that arrive meanwhile.
+        let (run_count, queue_time) = (latest.runs.len(), Instant::now());
+        drop(latest);
+        let permit = (self.objects.context)
+            .wait_for_merge_turn(run_count, queue_time)
+            .await;
         let (inputs, is_base, guard) = {
             let mut chain_end = self.lock_chain_end().await?;
             let latest = chain_end.view.clone();
-            let active_runs = self.active_runs.lock().clone();
-            let sizes = latest.compute_run_sizes(|id| active_runs.contains(&id));
-            let Some(range) =
-                plan_compaction(&sizes, is_purge_due, self.merge_delay_count.load(Relaxed))
-            else {
+            let Some(range) = self.plan_merge(&latest, is_purge_due) else {
                 return Ok(None);
             };
             let inputs = ShardView {
@@ -222,8 +234,10 @@ impl ShardWriter {
             let guard = self.allocate_run(&mut chain_end, &inputs.runs);
             (inputs, range.start == 0, guard)
         };
+        drop(planning_guard);
         let get_latest = || self.last_commit.borrow().clone();
-        let writer = RunWriter::new(self.objects.clone(), guard.output, is_base);
+        let mut writer = RunWriter::new(self.objects.clone(), guard.output, is_base);
+        writer.first_turn = Some((permit, queue_time));
         let merged = writer.merge_runs(&inputs, get_latest).await;
         if let Err(CheckpointError::Store(StoreError::NotFound { key })) = &merged {
             self.handle_missing_part(key).await;
@@ -243,6 +257,12 @@ impl ShardWriter {
             previous_view,
             inputs,
         }))
+    }
+
+    fn plan_merge(&self, view: &ShardView, is_purge_due: bool) -> Option<Range<usize>> {
+        let active_runs = self.active_runs.lock().clone();
+        let sizes = view.compute_run_sizes(|id| active_runs.contains(&id));
+        plan_compaction(&sizes, is_purge_due, self.min_run_count.load(Relaxed))
     }
 
     /// Deletes the runs that `compaction` has replaced, which no later manifest names. It needs no
@@ -354,9 +374,11 @@ impl ShardWriter {
         );
         let object = ObjectReference::from_trailer(key, &data);
         self.objects.wait_for_manifest(&chain_end.view).await?;
+        let start_time = Instant::now();
         self.objects
             .create_with_retries(&object.key, data, WriteOutcome::ManifestFailure)
             .await?;
+        self.objects.context.report_latency(start_time.elapsed());
         chain_end.view = ShardView {
             shard: self.objects.shard,
             manifest_number,

@@ -28,7 +28,7 @@ use walbroker_proto::{Identity, Transport};
 
 use self::source::{Phases, Source};
 use self::workload::{Mix, Schedule, Workload};
-use crate::store_service::{StoreLatency, StoreService, StoreServiceSettings};
+use crate::store_service::{RequestMethod, StoreLatency, StoreService, StoreServiceSettings};
 
 const SOURCES: [NodeId; 3] = [NodeId(4), NodeId(5), NodeId(6)];
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -85,6 +85,8 @@ pub struct PageBenchReport {
     peak_rss_mib: u64,
     checkpoint_count: f64,
     source_change_count: f64,
+    /// The bytes that checkpoints and merges store for each logged one, in the second half of the load.
+    write_amplification: f64,
 }
 
 /// Runs the load, and removes its files. Fails if a page differs from the log.
@@ -154,7 +156,16 @@ pub async fn run_page_bench(settings: &PageBenchSettings) -> anyhow::Result<Page
 
     let before = read_usage(&cluster).await?;
     let mut schedule = Schedule::new(&workload);
-    let delays = probe_delivery(&reader, &workload, &mut schedule, &phases).await?;
+    let (delays, ()) = tokio::join!(
+        probe_delivery(&reader, &workload, &mut schedule, &phases),
+        async {
+            tokio::time::sleep(settings.duration / 2).await;
+            store.take_records();
+        }
+    );
+    let (delays, mut records) = (delays?, store.take_records());
+    records.retain(|record| record.method == RequestMethod::Put && record.key.contains("/runs/"));
+    let written_bytes: u64 = records.iter().map(|record| record.byte_count).sum();
     let after = read_usage(&cluster).await?;
     verify_pages(&reader, &workload, &schedule).await?;
     cluster.check_processes()?;
@@ -172,6 +183,8 @@ pub async fn run_page_bench(settings: &PageBenchSettings) -> anyhow::Result<Page
         peak_rss_mib: after.peak_rss_bytes >> 20,
         checkpoint_count: after.checkpoint_count - before.checkpoint_count,
         source_change_count: after.source_change_count - before.source_change_count,
+        write_amplification: written_bytes as f64
+            / (byte_rate * settings.duration.as_secs_f64() / 2.0),
     })
 }
 
