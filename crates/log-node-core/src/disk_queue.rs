@@ -9,6 +9,9 @@ use walbroker_core::{Instant, NodeId, TimelineId};
 use super::replica_table::ReplicaIndex;
 use super::{Action, SessionId};
 
+/// Limits a spare batch to about 500 KiB.
+const MAX_SPARE_CAPACITY: usize = 4096;
+
 /// An output that describes state, and so may leave only once that state is durable.
 #[derive(Debug)]
 pub(super) enum Output {
@@ -36,6 +39,10 @@ pub(super) struct Batch {
 #[derive(Debug, Default)]
 pub(super) struct DiskQueue {
     pub(super) open_batch: Batch,
+    /// The empty vectors of the last durable batch, which are still in the processor's cache.
+    spare_batch: Batch,
+    /// A maximum over the recent batches, whose sizes alternate.
+    operation_capacity: usize,
     writing_batch: Option<(Instant, Batch)>,
     sealed_count: u64,
     pub(super) last_write_duration: Duration,
@@ -75,13 +82,11 @@ impl DiskQueue {
     }
 
     pub(super) fn seal_batch(&mut self, now: Instant) -> Vec<WriteOperation> {
-        // The next batch probably has a similar size, so it rarely has to grow.
-        let get_capacity = |length: usize| length + length / 4;
+        let operation_count = self.open_batch.operations.len();
+        self.operation_capacity = (self.operation_capacity * 7 / 8).max(operation_count * 5 / 4);
         let next_batch = Batch {
-            operations: Vec::with_capacity(get_capacity(self.open_batch.operations.len())),
-            replicas: Vec::with_capacity(get_capacity(self.open_batch.replicas.len())),
-            outputs: Vec::with_capacity(get_capacity(self.open_batch.outputs.len())),
-            ..Batch::default()
+            operations: Vec::with_capacity(self.operation_capacity),
+            ..std::mem::take(&mut self.spare_batch)
         };
         let mut batch = std::mem::replace(&mut self.open_batch, next_batch);
         let operations = std::mem::take(&mut batch.operations);
@@ -93,5 +98,14 @@ impl DiskQueue {
     /// Returns the batch with the start time of its write.
     pub(super) fn finish_batch(&mut self) -> (Instant, Batch) {
         self.writing_batch.take().expect("a batch is being written")
+    }
+
+    /// Lets a later batch use the allocations of one from [`Self::finish_batch`].
+    pub(super) fn recycle_batch(&mut self, mut batch: Batch) {
+        if batch.outputs.capacity().max(batch.replicas.capacity()) <= MAX_SPARE_CAPACITY {
+            batch.replicas.clear();
+            batch.outputs.clear();
+            (self.spare_batch.replicas, self.spare_batch.outputs) = (batch.replicas, batch.outputs);
+        }
     }
 }

@@ -144,7 +144,7 @@ impl LogNode {
     pub fn handle_write_synced(&mut self, now: Instant, usage: DiskUsage) {
         self.context.now = now;
         self.context.disk_usage = usage;
-        let (start_time, batch) = self.context.disk.finish_batch();
+        let (start_time, mut batch) = self.context.disk.finish_batch();
         self.context.disk.last_write_duration = now - start_time;
         self.record_slow_write(now, start_time);
         self.context.admission.record_write(
@@ -152,12 +152,13 @@ impl LogNode {
             now - start_time,
             usage.compaction_debt,
         );
-        for output in batch.outputs {
+        for output in batch.outputs.drain(..) {
             self.context.emit_output(output);
         }
         self.replicas.update_each(&batch.replicas, |replica| {
             replica.handle_synced(&mut self.context)
         });
+        self.context.disk.recycle_batch(batch);
         self.continue_catalog_change();
     }
 

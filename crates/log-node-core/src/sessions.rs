@@ -13,9 +13,8 @@ use walbroker_core::{Instant, TimelineId};
 
 use super::{LogNode, SessionId};
 
-/// Together they limit the spare vectors to about 1 MiB.
-const MAX_SPARE_VECTOR_COUNT: usize = 160;
-const MAX_SPARE_CAPACITY: usize = 64;
+/// The limit on the total capacity of the spare vectors.
+const MAX_SPARE_CAPACITY: usize = (2 << 20) / size_of::<Response>();
 
 #[derive(Debug)]
 pub(super) struct Session {
@@ -38,15 +37,14 @@ pub(super) struct Session {
     is_idle: bool,
     heartbeat_deadline: Instant,
     responses: Vec<Response>,
-    /// The length of the last batch, which predicts that of the next.
-    last_response_count: usize,
 }
 
 #[derive(Debug, Default)]
 struct Outbox {
     ready_sessions: VecDeque<SessionId>,
-    /// Most batches have a few responses, and cost less to encode than to allocate.
+    /// A batch costs less to encode than to allocate and grow.
     spare_vectors: Vec<Vec<Response>>,
+    spare_capacity: usize,
 }
 
 #[derive(Debug, Default)]
@@ -79,7 +77,6 @@ impl Sessions {
             is_idle: false,
             heartbeat_deadline: now,
             responses: Vec::new(),
-            last_response_count: 0,
         };
         self.remove_session(id);
         self.sessions.insert(id, session);
@@ -190,7 +187,6 @@ impl Sessions {
                 {
                     (session.last_reply_time, session.is_idle) = (now, false);
                 }
-                session.last_response_count = session.responses.len();
                 return Some((id, std::mem::take(&mut session.responses)));
             }
         }
@@ -201,12 +197,11 @@ impl Sessions {
 impl LogNode {
     /// Lets a later batch use the allocation of one from [`Self::poll_responses`].
     pub fn recycle_responses(&mut self, mut responses: Vec<Response>) {
-        let vectors = &mut self.context.sessions.outbox.spare_vectors;
-        if vectors.len() < MAX_SPARE_VECTOR_COUNT
-            && (1..=MAX_SPARE_CAPACITY).contains(&responses.capacity())
-        {
+        let outbox = &mut self.context.sessions.outbox;
+        if (1..=MAX_SPARE_CAPACITY - outbox.spare_capacity).contains(&responses.capacity()) {
             responses.clear();
-            vectors.push(responses);
+            outbox.spare_capacity += responses.capacity();
+            outbox.spare_vectors.push(responses);
         }
     }
 }
@@ -216,9 +211,7 @@ impl Outbox {
         if session.responses.is_empty() {
             self.ready_sessions.push_back(id);
             session.responses = self.spare_vectors.pop().unwrap_or_default();
-            session
-                .responses
-                .reserve(session.last_response_count * 3 / 2);
+            self.spare_capacity -= session.responses.capacity();
         }
         session.responses.push(response);
     }

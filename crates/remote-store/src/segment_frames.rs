@@ -125,10 +125,12 @@ pub(crate) fn compress_segment(segment_size: SegmentSize, data: &[u8]) -> Option
     compressor.include_checksum(true).ok()?;
     // The index is written last, into the end of this prefix.
     let start = MAX_INDEX_BYTES as usize;
-    let mut object = vec![0; start];
+    let max_frame_bytes = zstd::zstd_safe::compress_bound(block_bytes);
+    // Growth would copy it into fresh pages several times. Unused pages are never touched.
+    let mut object = Vec::with_capacity(start + max_bytes + max_frame_bytes);
+    object.resize(start, 0);
     let mut frame_sizes = Vec::new();
     for block in data.chunks(block_bytes) {
-        object.reserve(zstd::zstd_safe::compress_bound(block_bytes));
         let position = object.len() as u64;
         let mut output = Cursor::new(&mut object);
         output.set_position(position);

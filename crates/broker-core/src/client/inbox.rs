@@ -48,6 +48,8 @@ pub(super) struct Inbox {
     reports: Vec<Report>,
     /// The handle of each element of `reports`.
     report_handles: Vec<u32>,
+    /// A decaying maximum of the length of `reports`.
+    report_capacity: usize,
     loads: BTreeMap<NodeId, NodeLoad>,
     pub(super) accepts_any_consumer_incarnation: bool,
 }
@@ -169,7 +171,9 @@ impl Inbox {
             return None;
         }
         self.report_handles.clear();
-        let next_reports = Vec::with_capacity(self.reports.len().next_power_of_two());
+        // Bursts alternate with small updates, and growth would copy each burst several times.
+        self.report_capacity = (self.report_capacity * 15 / 16).max(self.reports.len() * 5 / 4);
+        let next_reports = Vec::with_capacity(self.report_capacity);
         Some(Updates {
             reports: mem::replace(&mut self.reports, next_reports),
             loads: mem::take(&mut self.loads).into_iter().collect(),

@@ -92,6 +92,14 @@ impl<T: BatchItem> ItemQueue<T> {
         (item_count > 0).then(|| encode(self.items.drain(..item_count), byte_count))
     }
 
+    /// Returns the allocation of an empty queue, and otherwise a new vector.
+    pub(super) fn take_allocation(&mut self) -> Vec<T> {
+        match self.items.is_empty() {
+            true => std::mem::take(&mut self.items).into(),
+            false => Vec::new(),
+        }
+    }
+
     pub(super) fn get_byte_count(&self) -> usize {
         self.byte_count
     }

@@ -164,7 +164,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
     /// Writes `items` to the socket now, and queues what it does not accept. An error means that the
     /// queue would exceed [`BatchItem::MAX_QUEUED_BYTES`], and the caller must close the session.
     ///
-    /// A small batch leaves its vector's allocation to the caller, and allocates nothing.
+    /// A batch that the socket accepts leaves its vector's allocation to the caller.
     pub fn send_items(
         &mut self,
         id: u64,
@@ -198,6 +198,7 @@ impl<Input: FrameItem, Output: BatchItem + FrameItem> SocketSet<Input, Output> {
         } else {
             session.queue.push_items(mem::take(items))?;
             session.write_output(&mut self.large_buffer);
+            *items = session.queue.take_allocation();
         }
         if session.is_closing && !mem::replace(&mut session.is_ready, true) {
             self.ready_ids.push(id);

@@ -79,7 +79,9 @@ impl Socket {
         match &mut self.tls {
             None => input.extend_from_slice(received),
             Some(connection) => {
-                input.reserve(received.len().max(missing_bytes));
+                if missing_bytes > received.len() {
+                    input.reserve_exact(missing_bytes);
+                }
                 decrypt_bytes(connection, received, input)?
             }
         }
@@ -125,12 +127,17 @@ fn decrypt_bytes(
     mut ciphertext: &[u8],
     plaintext: &mut Vec<u8>,
 ) -> io::Result<()> {
+    // An upper bound on the plaintext of the records that are not decrypted yet.
+    let mut later_bytes = ciphertext.len();
     loop {
         let state = connection.process_new_packets().map_err(io::Error::other)?;
-        let (end, mut reader) = (
-            plaintext.len() + state.plaintext_bytes_to_read(),
-            connection.reader(),
-        );
+        let available_bytes = state.plaintext_bytes_to_read();
+        let (end, mut reader) = (plaintext.len() + available_bytes, connection.reader());
+        // The first record may have started in an earlier read, so only now is the total known. Log
+        // bytes pin this buffer, which must neither be copied nor doubled.
+        if end > plaintext.capacity() {
+            plaintext.reserve_exact(available_bytes + later_bytes);
+        }
         while plaintext.len() < end {
             let chunk = reader.fill_buf()?;
             plaintext.extend_from_slice(chunk);
@@ -140,9 +147,15 @@ fn decrypt_bytes(
         if ciphertext.is_empty() {
             return Ok(());
         }
+        let unread_bytes = ciphertext.len();
         if connection.read_tls(&mut ciphertext)? == 0 {
             return Err(ErrorKind::UnexpectedEof.into());
         }
+        later_bytes = if ciphertext.is_empty() {
+            0
+        } else {
+            unread_bytes
+        };
     }
 }
 
