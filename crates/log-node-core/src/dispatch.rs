@@ -405,8 +405,17 @@ impl LogNode {
         let indexes = self
             .replicas
             .find_indexes(reports.iter().map(|report| report.timeline));
+        // Most reports of peers repeat what the writer has announced, which a few fields show.
+        let is_redundant = |report: &Report, index| {
+            report.role == NodeRole::LogNode
+                && (self.replicas.get_quiescent(index))
+                    .is_some_and(|replica| replica.covers_progress(&report.progress))
+        };
+        let (reports, indexes): (Vec<&Report>, Vec<_>) = (reports.iter().zip(indexes))
+            .filter(|&(report, index)| !is_redundant(report, index))
+            .unzip();
         let (context, mut is_complete) = (&mut self.context, true);
-        for (position, report) in reports.iter().enumerate() {
+        for (position, report) in reports.into_iter().enumerate() {
             self.replicas.prefetch_ahead(&indexes, position);
             self.replicas
                 .update_at(indexes[position], |replica| match report.role {

@@ -96,6 +96,13 @@ impl ReplicaTable {
             .as_deref()
     }
 
+    /// Returns `None` also for a replica that has periodic work.
+    #[inline]
+    pub(super) fn get_quiescent(&self, index: ReplicaIndex) -> Option<&Replica> {
+        let position = index.0 as usize;
+        (self.replicas.get(position)?.as_deref()).filter(|_| !self.nonquiescent.contains(position))
+    }
+
     pub(super) fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.iter().filter_map(Option::as_deref)
     }

@@ -90,6 +90,17 @@ impl Replica {
         }
     }
 
+    /// Returns whether a peer's `progress` raises no position of a verified replica. It has no branch,
+    /// so that the cache misses of a batch overlap.
+    #[inline]
+    pub(crate) fn covers_progress(&self, progress: &Progress) -> bool {
+        (progress.term <= self.observed_commit.term)
+            & (progress.commit_lsn <= self.acceptor.commit_lsn.min(self.observed_commit.lsn))
+            & (progress.lease.epoch <= self.uploader.get_promise().epoch)
+            & (progress.page_durable_lsn <= self.page_durable_lsn)
+            & (progress.uploaded_lsn <= self.uploader.get_uploaded_lsn())
+    }
+
     /// Merges a peer's report, which does not name the consumer of its `page_durable_lsn`. If that
     /// may be an earlier one, the peers' states supply the value instead.
     pub(crate) fn learn_peer_report(&mut self, context: &mut Context, mut progress: Progress) {
