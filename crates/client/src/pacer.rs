@@ -17,9 +17,9 @@ const TARGET_WAIT_RATIO: f64 = 0.75;
 /// The limit on the change of the contention in one window, so that one stall has little effect.
 const MAX_STEP: f64 = 0.25;
 
-/// A pause follows only an iteration with messages of this many timelines. Fewer ones leave little
-/// to merge, and their writers may be waiting for each commit.
-const MIN_TIMELINE_COUNT: u32 = 4;
+/// A loop pauses only while one interval has messages of this many timelines. With fewer, a pause
+/// saves little processor time, and delays the writers that wait for each commit.
+const MIN_TIMELINE_COUNT: u32 = 16;
 
 /// After an iteration of this size, wake-ups are negligible and a pause would fill the sockets.
 const BULK_BYTES: usize = 512 << 10;
@@ -41,8 +41,9 @@ pub struct Pacer {
     interval: Duration,
     iteration_time: Instant,
     iteration_bytes: usize,
-    /// A bit for the hash of each timeline of the iteration.
+    /// A bit for the hash of each timeline since `count_time`, which is at most an interval ago.
     timeline_bits: u64,
+    count_time: Instant,
 }
 
 impl Pacer {
@@ -55,6 +56,7 @@ impl Pacer {
             iteration_time: Instant::now(),
             iteration_bytes: 0,
             timeline_bits: 0,
+            count_time: Instant::now(),
         }
     }
 
@@ -66,12 +68,18 @@ impl Pacer {
     }
 
     fn start_iteration_with(&mut self, now: Instant, contention: f64) {
+        // Without pauses, the messages of an interval are spread over many iterations.
+        if self.timeline_bits.count_ones() >= MIN_TIMELINE_COUNT
+            || now >= self.count_time + self.interval
+        {
+            (self.timeline_bits, self.count_time) = (0, now);
+        }
         // A late timer does not postpone the following iterations.
         let deadline = self.iteration_time + self.interval;
         let is_on_time = (deadline..deadline + self.interval / 2).contains(&now);
         self.iteration_time = if is_on_time { deadline } else { now };
         self.interval = self.max_interval.mul_f64(contention).max(self.min_interval);
-        (self.iteration_bytes, self.timeline_bits) = (0, 0);
+        self.iteration_bytes = 0;
     }
 
     /// Counts received messages, by their timelines, and their total size.
@@ -180,6 +188,30 @@ mod tests {
             pacer.start_iteration_with(Instant::now(), contention);
             pacer.record_messages(iter_timelines(timeline_count), byte_count);
             assert_eq!(pacer.get_interval().as_millis(), expected_millis);
+        }
+    }
+
+    #[test]
+    fn pauses_follow_the_timelines_in_an_interval_and_not_those_in_an_iteration() {
+        // Each timeline has one message. The loop starts in a pause, which must not sustain itself.
+        for (message_rate, expected) in [(600, false), (10_000, true)] {
+            let (mut pacer, start_time) = (Pacer::new(MAX_INTERVAL), Instant::now());
+            let get_arrival_time =
+                |index| start_time + Duration::from_secs(1) * index / message_rate;
+            pacer.start_iteration_with(start_time, 1.0);
+            pacer.record_messages(iter_timelines(if expected { 1 } else { 100 }), 0);
+            let (mut next_index, mut pauses) = (0, Vec::new());
+            for _ in 0..200 {
+                let now = (pacer.get_deadline()).unwrap_or(get_arrival_time(next_index));
+                pacer.start_iteration_with(now, 1.0);
+                while get_arrival_time(next_index) <= now {
+                    let timeline = TimelineId::from(u128::from(next_index));
+                    pacer.record_messages(std::iter::once(timeline), 0);
+                    next_index += 1;
+                }
+                pauses.push(pacer.get_deadline().is_some());
+            }
+            assert_eq!(pauses[100..], [expected; 100], "{message_rate}");
         }
     }
 
