@@ -1,7 +1,7 @@
 //! The allocator of every role: jemalloc, except for page images. See `journal/allocator.md`.
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::ffi::{CStr, c_char};
+use std::ffi::{CStr, CString, c_char};
 use std::ptr::null_mut;
 use std::time::Duration;
 
@@ -15,10 +15,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Memory that is in use cannot be released, so the next attempt waits for this fraction of growth.
 const GROWTH_DIVISOR: u64 = 16;
+/// The peak of the memory in use is forgotten by this fraction at each poll, so it halves in five minutes.
+const PEAK_DECAY_DIVISOR: u64 = 8192;
 
-/// From this resident size on, jemalloc's own thread returns free pages, which spares the event loop those
-/// system calls and many page faults. It also delays large buffers, which a small node has no memory for.
-const MIN_BACKGROUND_BYTES: u64 = 1 << 30;
+/// A process keeps its free pages for reuse from this resident size on, or from this excess over its limit.
+/// Below both, it is within its role's stated need, which has no room for them.
+const MIN_RETAINING_BYTES: u64 = 1 << 30;
+const MIN_RETAINING_EXCESS_BYTES: u64 = 192 << 20;
+/// Replaces [`GROWTH_DIVISOR`] in such a process.
+const RETAINING_GROWTH_DIVISOR: u64 = 6;
+/// Replaces `dirty_decay_ms`. It exceeds the periods of checkpoints and caches, which free and refill their buffers.
+const RETAINING_DECAY_MILLIS: isize = 10_000;
+/// `narenas`, and the arena of large buffers.
+const ARENA_COUNT: u32 = 5;
 
 /// jemalloc reads these options at its start, and then `_RJEM_MALLOC_CONF`. They bound the resident size:
 ///
@@ -89,20 +98,29 @@ pub(crate) fn limit_system_arenas() {
 /// busy node frees within a second could otherwise exceed its stated need.
 pub(crate) fn limit_resident_size(limit_bytes: u64) -> std::io::Result<()> {
     let thread = std::thread::Builder::new().name("memory".to_owned());
-    let (mut min_bytes, mut has_background_thread) = (0, false);
+    let retaining_bytes =
+        MIN_RETAINING_BYTES.min(limit_bytes.saturating_add(MIN_RETAINING_EXCESS_BYTES));
+    let (mut peak_used_bytes, mut is_retaining) = (0, false);
+    let mut pending_arenas = Vec::from_iter(0..ARENA_COUNT);
     let watch_size = move || {
         loop {
             let resident_bytes = get_resident_bytes();
-            if !has_background_thread {
+            let divisor = if is_retaining {
+                // An arena exists only from its first use on.
+                pending_arenas.retain(|&arena| !extend_decay(arena));
+                peak_used_bytes -= peak_used_bytes / PEAK_DECAY_DIVISOR;
+                RETAINING_GROWTH_DIVISOR
+            } else {
                 // An arena that no thread uses any more would keep its free pages.
                 run_arena_command(c"arena.4096.decay");
-                has_background_thread =
-                    resident_bytes >= MIN_BACKGROUND_BYTES && start_background_thread();
-            }
-            min_bytes = resident_bytes.min(min_bytes);
-            if resident_bytes > limit_bytes.max(min_bytes + min_bytes / GROWTH_DIVISOR) {
+                is_retaining = resident_bytes >= retaining_bytes && start_background_thread();
+                peak_used_bytes = resident_bytes.min(peak_used_bytes);
+                GROWTH_DIVISOR
+            };
+            if resident_bytes > limit_bytes.max(peak_used_bytes + peak_used_bytes / divisor) {
                 release_free_memory();
-                min_bytes = get_resident_bytes();
+                // Releasing memory below the peak lowers no bound, and costs page faults.
+                peak_used_bytes = get_resident_bytes().max(peak_used_bytes);
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -119,14 +137,27 @@ fn release_free_memory() {
     }
 }
 
-/// Returns whether it has succeeded.
+/// With it, no other thread returns free pages, not even those of a large buffer. Returns whether it has succeeded.
 fn start_background_thread() -> bool {
-    let (name, mut is_enabled) = (c"background_thread".as_ptr(), true);
-    let value = (&raw mut is_enabled).cast();
     // SAFETY: the value of this option is a `bool`.
-    unsafe {
-        tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), value, size_of::<bool>()) == 0
-    }
+    unsafe { set_option(c"background_thread", true) }
+}
+
+/// Returns false if `arena` does not exist yet.
+fn extend_decay(arena: u32) -> bool {
+    let name = CString::new(format!("arena.{arena}.dirty_decay_ms")).expect("it has no null byte");
+    // SAFETY: the value of this option is an `ssize_t`.
+    unsafe { set_option(&name, RETAINING_DECAY_MILLIS) }
+}
+
+/// Returns whether it has succeeded.
+///
+/// # Safety
+///
+/// `T` is the type of the option `name`.
+unsafe fn set_option<T>(name: &CStr, mut value: T) -> bool {
+    let (name, value) = (name.as_ptr(), (&raw mut value).cast());
+    unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), value, size_of::<T>()) == 0 }
 }
 
 /// The index 4096 in `name` stands for all arenas.
