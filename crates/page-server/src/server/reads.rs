@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tokio::time::Instant;
 use tonic::Status;
-use walbroker_catalog::ConsumerSpec;
+use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::{Lsn, ShardId, TenantId, TimelineId};
 use walbroker_page_core::PageLookup;
 use walbroker_remote_store::checkpoints::PageKey;
@@ -21,8 +21,8 @@ pub(crate) struct PageRead {
     pub(crate) reply: Reply<PageSnapshot>,
 }
 
-/// Keyed by timeline, `min_lsn` and arrival number.
-pub(super) type WaitingReads = BTreeMap<(TimelineId, Lsn, u64), PageRead>;
+/// Keyed by timeline, `min_lsn` and arrival number. A read has no consumer until the catalog has its timeline.
+pub(super) type WaitingReads = BTreeMap<(TimelineId, Lsn, u64), (Option<ConsumerSpec>, PageRead)>;
 
 fn describe_loss(timeline: TimelineId, lsn: Lsn, archive_start_lsn: Lsn) -> String {
     format!(
@@ -50,7 +50,8 @@ impl Server {
     }
 
     pub(super) fn handle_read(&mut self, read: PageRead) {
-        match self.capture_snapshot(&read).transpose() {
+        let spec = self.shards.get_catalog().get_timeline(read.page.timeline);
+        match self.capture_snapshot(&read, spec).transpose() {
             Some(result) => {
                 if (result.as_ref()).is_err_and(|status| status.code() == tonic::Code::DataLoss) {
                     self.lost_timeline = Some(read.page.timeline);
@@ -60,19 +61,22 @@ impl Server {
             None => {
                 self.shards.wake_timeline(read.page.timeline);
                 self.read_count += 1;
-                self.waiting_reads
-                    .insert((read.page.timeline, read.min_lsn, self.read_count), read);
+                let key = (read.page.timeline, read.min_lsn, self.read_count);
+                (self.waiting_reads).insert(key, (spec.map(|spec| spec.consumer), read));
             }
         }
     }
 
     /// Returns `None` while the shard is not loaded or `min_lsn` is not applied.
-    fn capture_snapshot(&self, read: &PageRead) -> Result<Option<PageSnapshot>, Status> {
+    fn capture_snapshot(
+        &self,
+        read: &PageRead,
+        spec: Option<TimelineSpec>,
+    ) -> Result<Option<PageSnapshot>, Status> {
         let PageKey {
             timeline,
             page_number,
         } = read.page;
-        let spec = self.shards.get_catalog().get_timeline(timeline);
         // The event loop has yet to apply that catalog, and then repeats the read.
         if spec.is_none()
             && self
@@ -122,24 +126,33 @@ impl Server {
     /// Answers the reads of `timeline` that wait for at most `applied_lsn`.
     pub(super) fn resume_reads(&mut self, timeline: TimelineId, applied_lsn: Lsn) {
         let range = (timeline, Lsn(0), 0)..=(timeline, applied_lsn, u64::MAX);
-        for (_, read) in Vec::from_iter(self.waiting_reads.extract_if(range, |_, _| true)) {
+        for (_, (_, read)) in Vec::from_iter(self.waiting_reads.extract_if(range, |_, _| true)) {
             self.handle_read(read);
         }
     }
 
-    /// Repeats the waiting reads after the catalog or a view has changed.
+    /// Repeats the waiting reads after the catalog has changed.
     pub(super) fn revalidate_reads(&mut self) {
-        for read in std::mem::take(&mut self.waiting_reads).into_values() {
+        for (_, read) in std::mem::take(&mut self.waiting_reads).into_values() {
+            self.handle_read(read);
+        }
+    }
+
+    /// Repeats only the waiting reads of `shard`, because each takes a lookup in the whole fleet's catalog.
+    pub(super) fn revalidate_shard_reads(&mut self, shard: ShardId) {
+        let expected = Some(ConsumerSpec::Shard(shard));
+        let reads = (self.waiting_reads).extract_if(.., |_, (consumer, _)| *consumer == expected);
+        for (_, (_, read)) in Vec::from_iter(reads) {
             self.handle_read(read);
         }
     }
 
     pub(super) fn expire_reads(&mut self) {
         let now = Instant::now();
-        let expired = self
-            .waiting_reads
-            .extract_if(.., |_, read| read.deadline <= now || read.reply.is_closed());
-        for ((timeline, min_lsn, _), read) in expired {
+        let expired = self.waiting_reads.extract_if(.., |_, (_, read)| {
+            read.deadline <= now || read.reply.is_closed()
+        });
+        for ((timeline, min_lsn, _), (_, read)) in expired {
             let message = match self.shards.find_served_lsn(timeline) {
                 Some(lsn) => format!(
                     "timeline {timeline} is applied up to LSN {lsn}, below min_lsn {min_lsn}"

@@ -44,7 +44,7 @@ impl Server {
         self.shards.handle_task_event(self.clock.now(), task, event);
         self.publish_view(task.shard);
         self.answer_checkpoint_waiters();
-        self.revalidate_reads();
+        self.revalidate_shard_reads(task.shard);
     }
 
     fn publish_view(&mut self, shard: ShardId) {
@@ -112,7 +112,7 @@ impl Server {
             ShardCommand::CancelTask(shard) => {
                 self.tasks.remove(&shard);
                 self.publish_view(shard);
-                self.revalidate_reads();
+                self.revalidate_shard_reads(shard);
             }
             ShardCommand::WriteCheckpoint {
                 shard,
