@@ -354,3 +354,38 @@ async fn relayed_batch_of_a_fork_is_refused() {
     node.delete_timelines(&[1.into()]).await.unwrap();
     assert!(node.get_catalog().get_timeline(0.into()).is_some());
 }
+
+#[tokio::test]
+async fn known_issue_each_archival_rewrites_every_earlier_tombstone() {
+    let fixture = Fixture::new();
+    let administrator = create_cluster(&fixture.open_store("test")).await;
+    let count = MAX_TOMBSTONE_COUNT as u128;
+    for round in 1..=4 {
+        churn_timelines(&administrator, round * count..(round + 1) * count).await;
+        let archive = fixture.service.list_objects("catalog/tombstones/").pop();
+        let id_count = archive.unwrap().byte_count as usize / size_of::<TimelineId>();
+        assert_eq!(id_count / MAX_TOMBSTONE_COUNT, round as usize);
+    }
+}
+
+#[tokio::test]
+async fn known_issue_recovery_writes_a_batch_for_each_version_that_its_backup_lacks() {
+    let fixture = Fixture::new();
+    let [lost, backup] = ["lost", "backup"].map(|name| fixture.directory.path().join(name));
+    let open_store = |path| RemoteStore::open(&StoreSettings::from_directory(path)).unwrap();
+    let administrator = create_cluster(&open_store(&lost)).await;
+    snapshot_directory(&lost, &backup).unwrap();
+    adopt_backup(&backup).await;
+    for id in 0..20 {
+        churn_timelines(&administrator, id..id + 1).await;
+    }
+    let count_batches = || {
+        std::fs::read_dir(backup.join("catalog/batches"))
+            .unwrap()
+            .count()
+    };
+    let previous_count = count_batches();
+    let known = administrator.get_catalog();
+    open_store(&backup).recover_catalog(&known).await.unwrap();
+    assert!(count_batches() >= previous_count + 40);
+}
