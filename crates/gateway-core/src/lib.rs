@@ -11,12 +11,13 @@ mod queue;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use walbroker_catalog::TimelineSpec;
 pub use walbroker_client_core::writer::Delegation;
 use walbroker_client_core::writer::{WriterError, WriterEvent};
@@ -127,8 +128,8 @@ pub struct Sequencer<W> {
     timelines: FxHashMap<TimelineId, TimelineQueue<W>>,
     /// Timelines whose next request may be able to start.
     ready_timelines: Vec<TimelineId>,
-    /// Timelines that wait for capacity in the writer's buffer.
-    blocked_timelines: FxHashSet<TimelineId>,
+    /// Timelines that wait for capacity in the writer's buffer, in the order of their next attempts.
+    blocked_timelines: FxHashMap<TenantId, VecDeque<TimelineId>>,
     /// Whether that buffer has shrunk since they last tried.
     has_freed_capacity: bool,
 }
@@ -140,7 +141,7 @@ impl<W> Sequencer<W> {
             settings,
             timelines: FxHashMap::default(),
             ready_timelines: Vec::new(),
-            blocked_timelines: FxHashSet::default(),
+            blocked_timelines: FxHashMap::default(),
             has_freed_capacity: false,
         }
     }
@@ -240,18 +241,41 @@ impl<W> Sequencer<W> {
 
     /// Starts every request that can start.
     pub fn advance_timelines(&mut self, driver: &mut impl Driver<Waiter = W>) {
-        if std::mem::take(&mut self.has_freed_capacity) && !self.blocked_timelines.is_empty() {
-            self.ready_timelines.extend(self.blocked_timelines.drain());
+        if std::mem::take(&mut self.has_freed_capacity) {
+            self.retry_blocked_timelines(driver);
         }
         for timeline in self.ready_timelines.drain(..) {
             let Some(queue) = self.timelines.get_mut(&timeline) else {
                 continue;
             };
             if !queue.start_requests(driver) {
-                self.blocked_timelines.insert(timeline);
+                if !std::mem::replace(&mut queue.is_blocked, true) {
+                    let blocked = self.blocked_timelines.entry(queue.tenant).or_default();
+                    blocked.push_back(timeline);
+                }
             } else if queue.is_unused() {
                 self.timelines.remove(&timeline);
             }
         }
+    }
+
+    /// Stops at each tenant's first timeline that stays blocked, so that a commit does not visit
+    /// thousands. Every timeline also tries at its own events, and at each tick.
+    fn retry_blocked_timelines(&mut self, driver: &mut impl Driver<Waiter = W>) {
+        self.blocked_timelines.retain(|_, blocked| {
+            while let Some(timeline) = blocked.pop_front() {
+                let Some(queue) = self.timelines.get_mut(&timeline) else {
+                    continue;
+                };
+                queue.is_blocked = !queue.start_requests(driver);
+                if queue.is_blocked {
+                    blocked.push_back(timeline);
+                    return true;
+                } else if queue.is_unused() {
+                    self.ready_timelines.push(timeline);
+                }
+            }
+            false
+        });
     }
 }

@@ -81,6 +81,8 @@ pub(crate) struct TimelineQueue<W> {
     /// Whether no request has succeeded since the last interruption. A second one fails the requests,
     /// so that two gateways with requests of one client cannot preempt each other indefinitely.
     is_interrupted: bool,
+    /// Whether the sequencer lists it among those that wait for capacity.
+    pub(crate) is_blocked: bool,
     /// The last commit, comparison or first request.
     pub(crate) progress_time: Instant,
 }
@@ -100,6 +102,7 @@ impl<W> TimelineQueue<W> {
             waiting: VecDeque::new(),
             read_state: ReadState::Idle,
             is_interrupted: false,
+            is_blocked: false,
             progress_time: Instant::ZERO,
         }
     }

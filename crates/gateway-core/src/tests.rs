@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use rustc_hash::FxHashSet;
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::{Membership, NodeId};
 
@@ -25,6 +26,18 @@ enum Action {
     Append(Bytes),
     Read(Range<u64>),
     Result(u32, Result<Reply, Rejection<()>>),
+}
+
+fn build_spec(id: TimelineId, tenant: TenantId) -> TimelineSpec {
+    TimelineSpec {
+        id,
+        tenant,
+        segment_size: Default::default(),
+        start_lsn: Lsn(0),
+        membership: Membership::new([1, 2, 3].map(NodeId)),
+        first_uploader: NodeId(1),
+        consumer: ConsumerSpec::NONE,
+    }
 }
 
 fn build_commit(id: u32) -> Action {
@@ -118,15 +131,8 @@ impl Fixture {
     }
 
     fn submit_request(&mut self, id: u32, request: Request) -> Vec<Action> {
-        self.sequencer.add_timeline(&TimelineSpec {
-            id: TIMELINE,
-            tenant: TenantId(1),
-            segment_size: Default::default(),
-            start_lsn: Lsn(0),
-            membership: Membership::new([1, 2, 3].map(NodeId)),
-            first_uploader: NodeId(1),
-            consumer: ConsumerSpec::NONE,
-        });
+        self.sequencer
+            .add_timeline(&build_spec(TIMELINE, TenantId(1)));
         self.sequencer
             .submit_request(self.now, TIMELINE, request, id);
         self.take_actions()
@@ -387,6 +393,30 @@ fn append_waits_for_capacity_until_the_timeout() {
     assert_eq!(fixture.advance_time(SETTINGS.timeout / 2), []);
     let expected = [Action::Result(2, Err(Rejection::Timeout)), Action::Close];
     assert_eq!(fixture.advance_time(SETTINGS.timeout / 2), expected);
+}
+
+#[test]
+fn commit_visits_one_blocked_timeline_of_each_tenant_until_there_is_capacity() {
+    let mut fixture = Fixture::open();
+    fixture.append_data(1, 0, "a");
+    fixture.append_data(2, 1, "b");
+    fixture.driver.is_full = true;
+    for id in 100..200 {
+        let (timeline, term, lsn) = (u128::from(id).into(), TERM, Lsn(0));
+        let (sequencer, now, data) = (&mut fixture.sequencer, fixture.now, "c".into());
+        sequencer.add_timeline(&build_spec(timeline, TenantId(id % 2)));
+        sequencer.submit_request(now, timeline, Request::Append { term, lsn, data }, id);
+        sequencer.advance_timelines(&mut fixture.driver);
+        let event = WriterEvent::Opened { term, end_lsn: lsn };
+        sequencer.handle_event(now, &mut fixture.driver, timeline, event);
+        fixture.take_actions();
+    }
+    fixture.driver.waiter_addresses.take();
+    assert_eq!(fixture.commit_log(1), [build_commit(1)]);
+    assert_eq!(fixture.driver.waiter_addresses.take().len(), 2);
+    fixture.driver.is_full = false;
+    let actions = fixture.commit_log(2);
+    assert_eq!(actions[1..], [(); 100].map(|()| Action::Append("c".into())));
 }
 
 #[test]

@@ -32,7 +32,7 @@ enum Load {
     LargeAppends,
     /// 4 KiB in flight on each of 24,000 timelines
     ManyTimelines,
-    /// The same, above a write rate of 100 KiB/s
+    /// 16 KiB in flight on each of 7,000 timelines, above a write rate of 100 KiB/s
     LimitedRate,
     /// 256 concurrent reads of 8 MiB
     Reads,
@@ -91,7 +91,8 @@ async fn measure_load(arguments: &Arguments, load: Load) -> Result<()> {
     let timeline_count = match load {
         Load::SmallAppends => 1000,
         Load::LargeAppends | Load::Reads => 64,
-        Load::ManyTimelines | Load::LimitedRate => 24_000,
+        Load::ManyTimelines => 24_000,
+        Load::LimitedRate => 7000,
         Load::Openings => 10_000,
         Load::None | Load::Subscriptions | Load::UnknownIds => 1,
     };
@@ -238,7 +239,14 @@ async fn run_load(
         Load::None => Ok(()),
         Load::SmallAppends => append_records(200, 200).await,
         Load::LargeAppends => append_records(MIB, 4).await,
-        Load::ManyTimelines | Load::LimitedRate => append_records(4096, 1).await,
+        Load::ManyTimelines => append_records(4096, 1).await,
+        Load::LimitedRate => {
+            // One writer buffers less than a gateway does.
+            let parts = timelines.chunks(timelines.len() / 2);
+            let writers =
+                parts.map(|part| run_appends(client, part, 16 << 10, 1, &count_operation));
+            try_join_all(writers).await.map(drop)
+        }
         Load::Reads => {
             for &timeline in timelines {
                 client
