@@ -7,8 +7,8 @@
 
 **Fix.** A replica that has answered the command at its catalog address counts toward the quorum. `unreachable` remains, and is critical.
 
-**Still open.** A broker has no such answer, so in that state `status` and the live page add `no_quorum` to `unreachable`.
+**The broker.** It had no such answer, so `status` and the live page added `no_quorum` to `unreachable`. It now probes each node that reports while another's probe of it fails, and applies the same rule.
 
-**Cost.** None.
+**Cost.** One probe a second for each such node. Two nodes that only the broker reaches are `unreachable` without `no_quorum`.
 
-**Tests.** `replicas_that_answer_a_client_form_a_quorum_without_a_link_between_them` and `known_issue_broker_denies_the_quorum_of_two_replicas_without_a_link` in `health`.
+**Tests.** `replicas_that_answer_a_client_form_a_quorum_without_a_link_between_them` and `replicas_that_answer_the_broker_form_a_quorum_without_a_link_between_them` in `health`.

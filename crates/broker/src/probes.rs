@@ -1,4 +1,5 @@
-//! Probes the nodes of a cluster that the broker does not hear, which may be dead or only unable to reach it.
+//! Probes the nodes of a cluster that the broker does not hear, which may be dead or only unable to reach it,
+//! and the nodes that their peers do not reach.
 
 use std::time::Duration;
 
@@ -23,12 +24,8 @@ impl HealthService {
 
     async fn probe_cluster(&self, cluster: ClusterId) {
         let now = self.broker.clock.now();
-        // A node that reports also reports its own probes of the others.
-        let roster = self.access_board(cluster, |board| {
-            let is_silent = board.iter_current_reports(now).next().is_none();
-            board.get_roster().filter(|_| is_silent).cloned()
-        });
-        let nodes = find_answering_nodes(&self.transport, &roster.unwrap_or_default()).await;
+        let roster = self.access_board(cluster, |board| board.select_probe_targets(now));
+        let nodes = find_answering_nodes(&self.transport, &roster).await;
         self.access_board(cluster, |board| board.set_answering_nodes(nodes));
     }
 }

@@ -110,6 +110,20 @@ impl HealthBoard {
         self.groups.get(&node).map(|(_, groups)| &groups[..])
     }
 
+    /// Returns the nodes that the broker probes itself: all while none reports, and otherwise those that
+    /// report although another node's probe of them fails.
+    pub fn select_probe_targets(&self, now: Instant) -> Roster {
+        let mut roster = self.roster.clone().unwrap_or_default();
+        if self.iter_current_reports(now).next().is_some() {
+            let probes = self.iter_current_reports(now).flat_map(|it| &it.probes);
+            let failed_probes = probes.filter(|probe| probe.error.is_some());
+            let mut nodes = BTreeSet::from_iter(failed_probes.map(|probe| probe.node));
+            nodes.retain(|&node| self.get_current_report(now, node).is_some());
+            roster.nodes.retain(|entry| nodes.contains(&entry.spec.id));
+        }
+        roster
+    }
+
     /// Records the result of the broker's own probes.
     pub fn set_answering_nodes(&mut self, nodes: BTreeSet<NodeId>) {
         self.answering_nodes = nodes;

@@ -48,7 +48,7 @@ pub struct NodeHealth {
 impl NodeHealth {
     /// Returns whether the node is known to take no part in quorums.
     pub fn is_unavailable(&self) -> bool {
-        self.diagnosis.findings.iter().any(stops_node)
+        is_node_stopped(&self.diagnosis.findings, false)
     }
 
     fn retract_down_finding(&mut self) {
@@ -60,15 +60,12 @@ impl NodeHealth {
     }
 }
 
-pub(super) fn stops_node(finding: &Finding) -> bool {
-    [
-        Cause::NodeDown,
-        Cause::Unreachable,
-        Cause::DiskStalled,
-        Cause::EventLoopStalled,
-    ]
-    .into_iter()
-    .any(|cause| finding.has_cause(cause))
+/// `has_answered` at its catalog address disproves [`Cause::Unreachable`] for writers.
+pub(super) fn is_node_stopped(findings: &[Finding], has_answered: bool) -> bool {
+    [Cause::NodeDown, Cause::DiskStalled, Cause::EventLoopStalled]
+        .into_iter()
+        .chain((!has_answered).then_some(Cause::Unreachable))
+        .any(|cause| findings.iter().any(|finding| finding.has_cause(cause)))
 }
 
 /// The diagnosis of a cluster.
@@ -97,6 +94,9 @@ pub struct FleetHealth {
     /// Each with its unconfirmed peers.
     #[serde(skip)]
     excluded_nodes: BTreeMap<NodeId, Vec<NodeId>>,
+    /// The nodes that have answered the broker's own probes.
+    #[serde(skip)]
+    answering_nodes: BTreeSet<NodeId>,
 }
 
 /// Diagnoses each node. The caller completes the result with [`FleetHealth::start_census`].
@@ -218,6 +218,9 @@ pub fn diagnose_fleet(observation: FleetObservation) -> FleetHealth {
             .filter(|report| report.is_excluded)
             .map(|report| (report.node, report.unconfirmed_peers.clone()))
             .collect(),
+        answering_nodes: (roster.nodes.iter().map(|entry| entry.spec.id))
+            .filter(|&node| board.has_probe_answer(node))
+            .collect(),
     };
     health.add_node_findings(diagnose_links(now, board, &health.nodes));
     health
@@ -289,6 +292,9 @@ pub struct QuorumCensus {
     excluded_nodes: BTreeMap<NodeId, Vec<NodeId>>,
     unavailable_rack_count: usize,
     moves: BTreeMap<TimelineId, Membership>,
+    /// For each node, how many timelines are awake on it alone, and have a quorum with hibernating replicas.
+    /// Their reports do not name those members.
+    lone_awake_counts: BTreeMap<NodeId, u64>,
     reported_count: u64,
     counts: BTreeMap<Cause, u64>,
     sample: Vec<TimelineId>,
@@ -313,6 +319,8 @@ impl QuorumCensus {
         let available = replicas.clone().filter(|report| is_available(report.node));
         let has_quorum = |count: usize| count + unknown_count > REPLICA_COUNT / 2;
         let verified = available.clone().filter(|it| it.progress.is_verified);
+        let lone_voter = (report_count < REPLICA_COUNT && available.clone().count() == 1)
+            .then(|| Some(verified.clone().next()?.node));
         let cause = match self.moves.get(&view.timeline) {
             None => find_quorum_cause(has_quorum(available.count()), has_quorum(verified.count())),
             Some(membership) => {
@@ -325,6 +333,12 @@ impl QuorumCensus {
                 )
             }
         };
+        if let (Some(Cause::NoQuorum), Some(Some(node))) = (cause, lone_voter)
+            && let Some(count @ 1..) = self.lone_awake_counts.get_mut(&node)
+        {
+            *count -= 1;
+            return;
+        }
         self.add_result(cause, 1, view.timeline);
     }
 
@@ -337,6 +351,10 @@ impl QuorumCensus {
             membership.has_quorum(is_available),
             membership.has_quorum(may_vote),
         );
+        if let (None, Some((node, count))) = (cause, group.lone_awake_member) {
+            let total = self.lone_awake_counts.entry(node).or_default();
+            *total = total.saturating_add(count);
+        }
         self.add_result(cause, group.count, group.sample);
     }
 
@@ -347,7 +365,7 @@ impl QuorumCensus {
     }
 
     fn add_result(&mut self, cause: Option<Cause>, timeline_count: u64, sample: TimelineId) {
-        if let Some(cause) = cause {
+        if let Some(cause) = cause.filter(|_| timeline_count > 0) {
             let count = self.counts.entry(cause).or_default();
             *count = count.saturating_add(timeline_count);
             if self.sample.len() < MAX_LISTED_TIMELINE_COUNT && !self.sample.contains(&sample) {
@@ -370,6 +388,7 @@ impl FleetHealth {
             absent_ingestions: BTreeMap::new(),
             moves: BTreeMap::new(),
             excluded_nodes: BTreeMap::new(),
+            answering_nodes: BTreeSet::new(),
         }
     }
 
@@ -404,20 +423,25 @@ impl FleetHealth {
         BTreeSet::from_iter(nodes.map(|node| RackKey::new(&node.rack))).len()
     }
 
+    fn is_stopped(&self, node: &NodeHealth) -> bool {
+        let has_answered = self.answering_nodes.contains(&node.id);
+        is_node_stopped(&node.diagnosis.findings, has_answered)
+    }
+
     pub(super) fn count_unavailable_racks(&self) -> usize {
-        self.count_racks(|node| node.is_unavailable())
+        self.count_racks(|node| self.is_stopped(node))
     }
 
     /// Returns a census for the caller to feed and pass to [`Self::finish_census`]. A timeline has
     /// one replica per rack in each of its sets, so none is needed while at most one rack is impaired.
     pub fn start_census(&self, board: &HealthBoard) -> Option<QuorumCensus> {
         let impaired_rack_count = self.count_racks(|node| {
-            node.is_unavailable()
+            self.is_stopped(node)
                 || self.excluded_nodes.contains_key(&node.id)
                 || node.diagnosis.find_cause(Cause::Unverified).is_some()
         });
         let mut census = (impaired_rack_count > 1).then(|| QuorumCensus {
-            unavailable_nodes: (self.iter_log_nodes().filter(|node| node.is_unavailable()))
+            unavailable_nodes: (self.iter_log_nodes().filter(|node| self.is_stopped(node)))
                 .map(|node| node.id)
                 .collect(),
             unavailable_rack_count: self.count_unavailable_racks(),

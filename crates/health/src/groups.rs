@@ -22,6 +22,8 @@ pub(super) struct IdleGroup {
     /// The timelines on which no running member reports.
     pub(super) count: u64,
     pub(super) sample: TimelineId,
+    /// The running member on which further timelines are awake while they hibernate on the others, and their count.
+    pub(super) lone_awake_member: Option<(NodeId, u64)>,
     pub(super) unverified_members: Vec<NodeId>,
 }
 
@@ -44,15 +46,20 @@ pub(super) fn merge_groups(
         let running_members = members
             .iter()
             .filter(|&&node| is_running(node) && lists.contains_key(&node));
-        let running_summaries = running_members.map(|node| summaries.get(node));
-        let summary = match running_summaries.min_by_key(|summary| summary.map(|s| s.count)) {
-            Some(summary) => summary?,
-            None => summaries.values().max_by_key(|summary| summary.count)?,
+        let get_count = |node| summaries.get(&node).map_or(0, |summary| summary.count);
+        let mut counts = Vec::from_iter(running_members.map(|&node| (get_count(node), node)));
+        counts.sort();
+        let largest = summaries.values().max_by_key(|summary| summary.count)?;
+        let lowest = counts.first().and_then(|(_, node)| summaries.get(node));
+        let lone_awake_member = match counts[..] {
+            [(count, node), (peer_count, _), ..] => Some((node, peer_count - count)),
+            _ => None,
         };
         let unverified = summaries.iter().filter(|(_, summary)| !summary.is_verified);
         let group = IdleGroup {
-            count: summary.count,
-            sample: summary.sample,
+            count: counts.first().map_or(largest.count, |&(count, _)| count),
+            sample: lowest.unwrap_or(largest).sample,
+            lone_awake_member,
             unverified_members: unverified.map(|(&node, _)| node).collect(),
         };
         Some((members, group))

@@ -10,7 +10,7 @@ use walbroker_core::{
 };
 
 use super::activities::Activities;
-use super::fleet::stops_node;
+use super::fleet::is_node_stopped;
 use super::ingestion::{confirm_absences, diagnose_absences};
 use super::report::is_replica_excluded;
 use super::{
@@ -48,7 +48,7 @@ pub struct ReplicaObservation {
     pub is_hibernating: bool,
     /// Whether the replica has refused to answer, because it is not admitted to quorums.
     pub is_excluded: bool,
-    /// Whether it has answered a client at its catalog address, as a writer needs it to.
+    /// Whether it has answered a client or the broker at its catalog address, as a writer needs it to.
     pub has_answered: bool,
     pub node_findings: Vec<Finding>,
     /// The node's findings on this timeline.
@@ -230,9 +230,7 @@ impl ReplicaObservation {
     }
 
     pub(super) fn is_unavailable(&self) -> bool {
-        let is_disproved = |it: &&Finding| self.has_answered && it.has_cause(Cause::Unreachable);
-        self.is_excluded
-            || (self.node_findings.iter().filter(|it| !is_disproved(it))).any(stops_node)
+        self.is_excluded || is_node_stopped(&self.node_findings, self.has_answered)
     }
 
     fn may_vote(&self) -> bool {
@@ -287,6 +285,7 @@ impl TimelineObservation {
             if report.role == NodeRole::LogNode {
                 let replica = observation.replicas.entry(report.node).or_default();
                 replica.progress = Some(report.progress);
+                replica.has_answered = board.has_probe_answer(report.node);
             } else {
                 consumer = consumer.max(Some((!is_stale, report.progress.commit_lsn, report.node)));
             }

@@ -104,13 +104,24 @@ fn timeline_that_is_awake_on_a_running_member_is_not_counted_as_idle() {
 }
 
 #[test]
-fn known_issue_timeline_awake_on_one_replica_lacks_a_quorum_beside_unrelated_dead_nodes() {
-    // Its members 2 and 3 run too, but hibernate.
+fn timeline_awake_on_one_replica_has_a_quorum_with_its_hibernating_members() {
+    // One timeline is awake on node 1 alone. Any further one has its other members on dead nodes.
     let board = create_board(&[(2, [1, 2, 3], 1, true), (3, [1, 2, 3], 1, true)]);
-    let mut health = diagnose_board(&board, 0, &[1, 2, 3, 6]);
-    let mut census = health.start_census(&board).unwrap();
-    census.add_timeline(&super::partial_views::create_view(&[(1, false)]));
-    health.finish_census(census);
-    let finding = health.diagnosis.find_cause(Cause::NoQuorum);
-    assert_eq!(finding.unwrap().detail, "1 timeline");
+    for (connected_nodes, timeline_count, expected_count) in [
+        (&[1, 2, 3, 6][..], 1, 0),
+        (&[1, 2, 3, 6], 2, 1),
+        (&[1, 2, 4, 6], 1, 0),
+        (&[1, 4, 6], 1, 1),
+    ] {
+        let mut health = diagnose_board(&board, 0, connected_nodes);
+        let mut census = health.start_census(&board).unwrap();
+        for _ in 0..timeline_count {
+            census.add_timeline(&super::partial_views::create_view(&[(1, false)]));
+        }
+        health.finish_census(census);
+        assert_eq!(
+            health.no_quorum_count, expected_count,
+            "{connected_nodes:?}"
+        );
+    }
 }

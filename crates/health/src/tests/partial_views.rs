@@ -330,13 +330,25 @@ fn commits_wait_for_a_needed_replica_behind_the_trim_point_while_the_store_fails
 }
 
 #[test]
-fn known_issue_broker_denies_the_quorum_of_two_replicas_without_a_link() {
-    let (board, mut health) = diagnose_reports(&[1, 2], |_, report| {
-        report.probes[0].error = Some("timeout".into());
-    });
-    let mut census = health.start_census(&board).unwrap();
-    census.add_timeline(&create_view(&[(1, false), (2, false)]));
-    health.finish_census(census);
-    let expected = ["no_quorum", "unreachable", "unreachable", "down"];
-    assert_eq!(list_causes(&health.diagnosis.findings), expected);
+fn replicas_that_answer_the_broker_form_a_quorum_without_a_link_between_them() {
+    for has_answered in [false, true] {
+        let (mut board, _) = diagnose_reports(&[1, 2], |_, report| {
+            report.probes[0].error = Some("timeout".into());
+        });
+        let targets = board.select_probe_targets(get_time(6)).nodes;
+        let targets = Vec::from_iter(targets.iter().map(|entry| entry.spec.id));
+        assert_eq!(targets, MEMBERS[..2]);
+        board.set_answering_nodes(targets.into_iter().filter(|_| has_answered).collect());
+        let mut health = diagnose_board(&board, 6, &[1, 2]);
+        let reports = [(1, false), (2, false)];
+        if let Some(mut census) = health.start_census(&board) {
+            census.add_timeline(&create_view(&reports));
+            health.finish_census(census);
+        }
+        let causes = ["no_quorum", "unreachable", "unreachable", "down"];
+        let expected = &causes[usize::from(has_answered)..];
+        assert_eq!(list_causes(&health.diagnosis.findings), expected);
+        let timeline = diagnose_view(&(board, health), &reports).diagnosis;
+        assert_eq!(timeline.find_cause(Cause::NoQuorum).is_none(), has_answered);
+    }
 }
