@@ -1,13 +1,15 @@
-//! Remembers the snapshots that reads and expiries have found lost, until they are restored or unused.
+//! Looks for lost snapshots, and remembers those that it, a read or an expiry has found until they are restored or unused.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
-use walbroker_core::ShardId;
-use walbroker_page_core::Layer;
+use walbroker_catalog::Catalog;
+use walbroker_core::{NodeId, ShardId};
+use walbroker_page_core::{Layer, PageHistory};
 
 use super::HistoryError;
 use crate::shared::Shared;
@@ -16,6 +18,9 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A check may read a whole snapshot, so the next one waits for this multiple of its duration.
 const CHECK_INTERVAL_FACTOR: u32 = 10;
+
+/// Each interval reads the index of one snapshot, and a few bytes of each of its parts.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct LostSnapshots(Mutex<BTreeMap<Layer, ShardId>>);
@@ -41,10 +46,7 @@ pub(super) async fn check_lost_snapshots(shared: Arc<Shared>) {
         let (start_time, catalog) = (Instant::now(), shared.catalog.get_catalog());
         let entries = snapshots.lock().clone();
         for (snapshot, shard) in entries {
-            let is_deleted = catalog.get_timeline(snapshot.timeline).is_none()
-                && catalog.get_retained_log(snapshot.timeline).is_none();
-            if is_deleted
-                || snapshot.is_unused(&catalog)
+            if !is_needed(&catalog, snapshot)
                 || store.check_layer_content(shard, snapshot).await.is_ok()
             {
                 snapshots.lock().remove(&snapshot);
@@ -52,4 +54,43 @@ pub(super) async fn check_lost_snapshots(shared: Arc<Shared>) {
         }
         sleep(MIN_CHECK_INTERVAL.max(start_time.elapsed() * CHECK_INTERVAL_FACTOR)).await;
     }
+}
+
+/// Checks the snapshots of this server's shards in random order, because nothing else may ever read them.
+pub(super) async fn scrub_snapshots(shared: Arc<Shared>) {
+    let (store, mut unchecked) = (shared.catalog.get_store(), Vec::new());
+    loop {
+        sleep(SCRUB_INTERVAL).await;
+        let catalog = shared.catalog.get_catalog();
+        unchecked.retain(|&(snapshot, _)| is_needed(&catalog, snapshot));
+        if unchecked.is_empty() {
+            unchecked = list_snapshots(&catalog, shared.node);
+            unchecked.shuffle(&mut rand::rng());
+        }
+        drop(catalog);
+        // The catalog gives a snapshot up before it is deleted, so only a later version proves a loss.
+        if let Some((snapshot, shard)) = unchecked.pop()
+            && let Ok(None) = store.load_complete_snapshot(shard, snapshot).await
+            && (shared.catalog.refresh_catalog().await).is_ok_and(|it| is_needed(&it, snapshot))
+        {
+            shared.lost_snapshots.insert_snapshot(snapshot, shard);
+        }
+    }
+}
+
+fn list_snapshots(catalog: &Catalog, owner: NodeId) -> Vec<(Layer, ShardId)> {
+    let list_shard_snapshots = |shard| {
+        let specs = catalog.iter_shard_timelines(shard);
+        specs.filter_map(move |spec| {
+            Some((PageHistory::new(catalog, &spec).find_snapshot()?, shard))
+        })
+    };
+    let shards = catalog.iter_shards().filter(|shard| shard.owner == owner);
+    Vec::from_iter(shards.map(|shard| shard.id).flat_map(list_shard_snapshots))
+}
+
+fn is_needed(catalog: &Catalog, snapshot: Layer) -> bool {
+    let is_deleted = catalog.get_timeline(snapshot.timeline).is_none()
+        && catalog.get_retained_log(snapshot.timeline).is_none();
+    !is_deleted && !snapshot.is_unused(catalog)
 }

@@ -26,7 +26,7 @@ use walbroker_remote_store::checkpoints::{StoredLayer, TransferBudget};
 
 use self::layers::LayerBuild;
 pub(crate) use self::lost_snapshots::LostSnapshots;
-use self::lost_snapshots::check_lost_snapshots;
+use self::lost_snapshots::{check_lost_snapshots, scrub_snapshots};
 use self::snapshots::SnapshotState;
 use crate::fetch_queue::FetchQueue;
 use crate::page_loader::PageLoader;
@@ -178,6 +178,7 @@ impl History {
         });
         runtime.spawn(history.clone().account_memory());
         runtime.spawn(check_lost_snapshots(history.shared.clone()));
+        runtime.spawn(scrub_snapshots(history.shared.clone()));
         history
     }
 

@@ -137,7 +137,7 @@ impl RemoteStore {
     }
 
     /// Returns the snapshot `layer` if the store has all of its objects. `None` rests on a confirmed absence.
-    pub(super) async fn load_complete_snapshot(
+    pub async fn load_complete_snapshot(
         &self,
         shard: ShardId,
         layer: Layer,

@@ -1,7 +1,5 @@
 //! Pages of branches and of past LSNs.
 
-use std::time::Duration;
-
 use futures::StreamExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -369,14 +367,13 @@ async fn start_with_snapshot() -> (TestCluster, Log, std::path::PathBuf) {
 }
 
 #[tokio::test]
-async fn known_issue_lost_snapshot_leaves_the_health_ok() {
+async fn lost_snapshot_that_nothing_reads_is_a_finding_until_it_returns() {
     let (cluster, _, directory) = start_with_snapshot().await;
-    std::fs::remove_dir_all(directory).unwrap();
-    // The log nodes report a lost segment within this time.
-    tokio::time::sleep(Duration::from_secs(20)).await;
-    crate::support::wait_for_status_text(&cluster, "health: ok", true).await;
-    let output = collect_output(cluster.build_command(&["store", "verify"]), &[]).await;
-    assert!(String::from_utf8_lossy(&output.stdout).contains("the page snapshot at"));
+    let copy = cluster.get_directory().join("snapshot");
+    std::fs::rename(&directory, &copy).unwrap();
+    wait_for_status_text(&cluster, "the page snapshot of timeline", true).await;
+    std::fs::rename(copy, directory).unwrap();
+    wait_for_status_text(&cluster, "health: ok", true).await;
 }
 
 #[tokio::test]
