@@ -14,4 +14,6 @@
 
 **Rejected.** One node cannot plan it alone: it has the pins, but not the branches' specs and progress.
 
-**Open.** A verified replica that has missed uploads counts too little, and reports nothing as unchecked: `known_issue_preview_omits_the_segments_that_its_replica_has_missed`. The store could show its missing segments, but not a consumer's missed reports. A whole fix needs two replicas' progress for each timeline.
+**A lagging replica.** A verified replica that had missed uploads counted too little, and reported nothing as unchecked. It now looks for the segment at its `uploaded_lsn`, and reports the timeline as unchecked if that
+has reached the policy's age. A racing upload is young, and so changes nothing. That costs one GET for each timeline. A consumer's reports that the replica has missed still count as later progress, which
+the policy can expire too. A peer's liveness was no usable rule: a node has no link to the peers of hibernating replicas. The test is `preview_reports_a_timeline_whose_replica_has_missed_uploads_as_unchecked`.

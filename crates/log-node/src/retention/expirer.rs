@@ -19,7 +19,7 @@ use super::Retention;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Their progress takes the event loop about 1 ms.
 pub(super) const MAX_TIMELINES_PER_ROUND: usize = 1024;
-const MAX_PARALLEL_SEARCHES: usize = 16;
+pub(super) const MAX_PARALLEL_SEARCHES: usize = 16;
 /// Each holds a whole segment in memory.
 const MAX_PARALLEL_WAL_READS: usize = 4;
 /// The schedule raises it to the timeline's check interval.

@@ -10,16 +10,17 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 use walbroker_catalog::{Catalog, Change, RetentionScope, TimelineSpec};
-use walbroker_core::{Lsn, NodeId};
+use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_proto::v1::{
     BranchExpiry, FindLsnRequest, FindReplicaLsnResponse, PreviewPolicyRequest,
     PreviewPolicyResponse, retention_server,
 };
 use walbroker_proto::{Identity, retention::parse_scope};
+use walbroker_retention_core::SegmentSearch;
 
 use super::Retention;
 use super::commit_times::get_unix_millis;
-use super::expirer::MAX_TIMELINES_PER_ROUND;
+use super::expirer::{MAX_PARALLEL_SEARCHES, MAX_TIMELINES_PER_ROUND};
 
 /// Each can read a day of windows.
 const MAX_PARALLEL_LOOKUPS: usize = 8;
@@ -69,17 +70,46 @@ fn list_own_timelines(
 }
 
 impl Retention {
+    /// Returns the `timelines` whose replica has missed the upload of a segment that has reached its age,
+    /// or may have.
+    async fn list_lagging_timelines(
+        &self,
+        catalog: &Catalog,
+        timelines: Vec<(TimelineSpec, Duration)>,
+    ) -> Vec<TimelineId> {
+        let entries = self.queries.query_node(move |node| {
+            let add_lsn = |(spec, age): (TimelineSpec, _)| {
+                Some((spec, age, node.find_progress(spec.id)?.uploaded_lsn))
+            };
+            Vec::from_iter(timelines.into_iter().filter_map(add_lsn))
+        });
+        let (store, present) = (self.catalog.get_store(), get_unix_millis() / 1000);
+        let check_timeline = |(spec, age, lsn): (TimelineSpec, Duration, Lsn)| async move {
+            let index = spec.segment_size.get_index(lsn);
+            let mut search =
+                SegmentSearch::new(index..index.next(), present.saturating_sub(age.as_secs()));
+            let result = (store.search_segments(catalog, &spec, Some(0), &mut search)).await;
+            (result.is_err() || search.get_old_end() > index).then_some(spec.id)
+        };
+        let checks = stream::iter(entries.await.unwrap_or_default()).map(check_timeline);
+        let results = checks.buffer_unordered(MAX_PARALLEL_SEARCHES);
+        results.filter_map(std::future::ready).collect().await
+    }
+
     async fn preview_timelines(
         self,
         catalog: Arc<Catalog>,
         timelines: Vec<(TimelineSpec, Duration)>,
     ) -> Result<PreviewPolicyResponse, Status> {
+        // First, so that a replica which catches up in between is not counted with its old progress.
+        let lagging_timelines = (self.list_lagging_timelines(&catalog, timelines.clone())).await;
         let round = self.check_timelines(&catalog, timelines).await;
         let round = round.map_err(convert_error)?;
         let unchecked_timelines = round
             .failed_timelines
             .iter()
-            .chain(&round.unverified_timelines);
+            .chain(&round.unverified_timelines)
+            .chain(&lagging_timelines);
         let mut response = PreviewPolicyResponse {
             unchecked_timeline_count: BTreeSet::from_iter(unchecked_timelines).len() as u64,
             ..PreviewPolicyResponse::default()

@@ -330,7 +330,7 @@ async fn known_issue_segment_without_an_upload_time_expires_by_the_stores_clock_
 }
 
 #[tokio::test]
-async fn known_issue_preview_omits_the_segments_that_its_replica_has_missed() {
+async fn preview_reports_a_timeline_whose_replica_has_missed_uploads_as_unchecked() {
     // The fourth node keeps the catalog available.
     let (mut cluster, client, _service) = start_on_service(4).await;
     let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
@@ -352,11 +352,19 @@ async fn known_issue_preview_omits_the_segments_that_its_replica_has_missed() {
         cluster.stop_node(name).await.unwrap();
     }
     cluster.start_node(members[0]).await.unwrap();
-    wait_until(
-        "the preview has no byte and no unchecked timeline",
-        async || preview_policy().await == Some(Default::default()),
-    )
+    wait_until("the replica is verified", async || {
+        let node = members[0].get_node_id().unwrap();
+        let state = client.get_reader().get_replica_state(node, log.timeline);
+        state.await.is_ok_and(|state| state.progress.is_verified)
+    })
     .await;
+    let mut preview = None;
+    wait_until("the node answers", async || {
+        preview = preview_policy().await;
+        preview.is_some()
+    })
+    .await;
+    assert_eq!(preview.unwrap().unchecked_timeline_count, 1);
 }
 
 #[tokio::test]
