@@ -1,4 +1,4 @@
-# A consumer's certificate with a page server's id reports as that server (open)
+# A consumer's certificate with a page server's id reports as that server (partly open)
 
 **Found by.** An audit of a tenant's requests.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Consumers and page servers share one role and one space of ids in reports and sessions.
 
-**Why it is open.** A broker has no catalog. It could refuse the ids in its roster, but has none after its start, and refusing every consumer until then would make them depend on the health reports. A fix needs a role of its own for consumers in reports and log sessions, which nodes of 0.6.0 would not understand. It was not built.
+**Fix.** A log node refuses such a session by its catalog. A broker refuses it by its roster, at the opening, at each later message, and for `Publish`.
 
-**Test.** `known_issue_consumer_with_the_id_of_a_page_server_reports_as_it`
+**Cost.** A lookup in the roster for each message of an external consumer.
+
+**What remains.** A broker has no roster until a node's second health report after its start. Refusing every consumer until then would delay all of them after each restart, for a certificate that only another authority issues.
+
+**Tests.** `consumer_with_the_id_of_a_page_server_opens_no_session` and `known_issue_consumer_with_the_id_of_a_page_server_reports_as_it_before_the_roster`.

@@ -61,8 +61,13 @@ impl broker_server::Broker for Service {
         if let Some(reporter) = &participant.reporter {
             authorize_reporter(identity, reporter)?;
         }
+        let (health, cluster) = (self.health.clone(), participant.cluster);
+        let authorize = move || health.authorize_consumer(identity, cluster);
+        authorize()?;
         let session = (self.broker).open_session(participant, identity.get_tenant_restriction())?;
-        Ok(Response::new(create_session_stream(session, requests)))
+        Ok(Response::new(create_session_stream(
+            session, requests, authorize,
+        )))
     }
 
     async fn publish(
@@ -74,6 +79,8 @@ impl broker_server::Broker for Service {
         let publication =
             parse_publication(request.into_inner(), identity.get_tenant_restriction())?;
         authorize_reporter(identity, &publication.reporter)?;
+        self.health
+            .authorize_consumer(identity, publication.cluster)?;
         let session_id = self.broker.apply_publication(&publication)?;
         Ok(Response::new(PublishResponse {
             is_new_session: known_session_id != Some(session_id),

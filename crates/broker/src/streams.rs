@@ -24,19 +24,23 @@ const WATCH_HANDLE_WEIGHT: usize = 5;
 
 pub(crate) type ResponseStream<T> = BoxStream<'static, Result<T, Status>>;
 
-/// Applies `requests` to `session`, and yields the session's messages.
+/// Applies `requests` to `session` while `authorize` succeeds, and yields the session's messages.
 pub(crate) fn create_session_stream(
     session: Session,
     requests: SessionRequests<BrokerSessionRequest>,
+    authorize: impl Fn() -> Result<(), Status> + Send + 'static,
 ) -> ResponseStream<BrokerSessionResponse> {
-    try_unfold((session, requests), async |(mut session, mut requests)| {
+    try_unfold((session, requests, authorize), async |(mut session, mut requests, authorize)| {
         loop {
             tokio::select! {
                 // A client that sends continuously must still get its deliveries.
                 biased;
-                message = session.next_message() => break Ok(Some((message?.into(), (session, requests)))),
+                message = session.next_message() => break Ok(Some((message?.into(), (session, requests, authorize)))),
                 request = requests.message() => match request? {
-                    Some(request) => session.submit_message(request.try_into()?).await,
+                    Some(request) => {
+                        authorize()?;
+                        session.submit_message(request.try_into()?).await
+                    }
                     None => break Ok(None),
                 },
             }

@@ -142,6 +142,7 @@ async fn run_incarnation(
     let registration =
         (settings.fleet).build_registration(NodeRole::LogNode, listener.local_addr()?)?;
     let (sessions, session_routes) = SessionServer::new(context.transport.clone());
+    let mut _id_reservation = None;
     let starting = async {
         let mut history = HistoryFile::open(&settings.data_directory, &settings.store)?;
         let inputs = startup::open_inputs(settings, context, &history).await?;
@@ -150,6 +151,11 @@ async fn run_incarnation(
             tracing::warn!(%error, "cannot record the format version of data_directory");
         }
         let (transport, catalog) = (context.transport.clone(), inputs.catalog.clone());
+        let catalogs = catalog.clone();
+        _id_reservation = Some(transport.reserve_page_server_ids(move |node| {
+            (catalogs.get_catalog().get_node(node))
+                .is_some_and(|spec| spec.role == NodeRole::PageServer)
+        }));
         if inputs.has_empty_disk() {
             stored_revocations::load_revocations(&transport, catalog.get_store()).await?;
         }

@@ -63,7 +63,7 @@ async fn only_its_own_certificate_reports_as_a_node() {
 }
 
 #[tokio::test]
-async fn known_issue_consumer_with_the_id_of_a_page_server_reports_as_it() {
+async fn known_issue_consumer_with_the_id_of_a_page_server_reports_as_it_before_the_roster() {
     let (broker, create_transport) = start_tls_broker();
     let mut request = create_publish_request(1001, TIMELINE, 10);
     let reporter = Reporter {

@@ -74,7 +74,7 @@ pub(super) async fn accept_framed_session(
         let accepts_packed_frames = hello.accepts_packed_frames;
         let hello = Hello::from_wire(hello).map_err(Status::from)?;
         let identity = identity?;
-        let role = identity.authorize_role(hello.role)?;
+        let role = transport.authorize_session(identity, hello.role)?;
         let permit =
             (transport.tenant_connections).admit_connection(identity.into(), descriptor)?;
         Ok((Hello { role, ..hello }, permit, accepts_packed_frames))

@@ -189,7 +189,7 @@ impl Log for SessionAcceptor {
             .map_err(|_| create_hello_timeout_status())??
             .unwrap_or_default();
         let mut hello = Hello::from_wire(first_batch.hello.take())?;
-        hello.role = identity.authorize_role(hello.role)?;
+        hello.role = self.transport.authorize_session(identity, hello.role)?;
         let events = match hello.role {
             SessionRole::Client { .. } => self.clients.clone(),
             SessionRole::Consumer { .. } | SessionRole::Peer { .. } => self.nodes.clone(),

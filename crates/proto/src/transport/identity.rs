@@ -112,6 +112,19 @@ impl Identity {
             .is_none_or(|own| own == tenant)
     }
 
+    /// Refuses a consumer whose id `is_page_server`, because its reports would count as that server's.
+    pub fn require_consumer_id(
+        self,
+        is_page_server: impl FnOnce(NodeId) -> bool,
+    ) -> Result<(), Status> {
+        match self.get_consumer_id() {
+            Some(node) if is_page_server(node) => Err(Status::permission_denied(format!(
+                "the certificate of {self} has the id of page server {node}: issue one with an id that no node has"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the role with which this identity may open a session that claims `role`. The claim
     /// of a writer or an external consumer is narrowed to its own tenant.
     pub fn authorize_role(self, role: SessionRole) -> Result<SessionRole, Status> {

@@ -15,6 +15,7 @@ mod identity;
 mod memory_queue;
 #[cfg(feature = "server")]
 pub(crate) mod message_stream;
+mod page_server_ids;
 mod peer_check;
 mod resolver;
 #[cfg(feature = "server")]
@@ -164,6 +165,7 @@ pub struct Transport {
     revocations: Arc<revocation_list::RevocationList>,
     #[cfg(feature = "server")]
     saved_revocations: Arc<parking_lot::Mutex<revocation_exchange::SavedRevocations>>,
+    page_server_ids: Arc<page_server_ids::PageServerIds>,
     allow_insecure: bool,
     uncompressed_rack: Option<Arc<RackKey>>,
     memory: MemoryQueue,

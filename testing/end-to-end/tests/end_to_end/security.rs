@@ -285,6 +285,41 @@ async fn consumer_reads_only_its_own_timelines() {
 }
 
 #[tokio::test]
+async fn consumer_with_the_id_of_a_page_server_opens_no_session() {
+    const EXPECTED: &str = "has the id of page server 1001";
+    let (cluster, admin) = start_cluster(false).await;
+    let (node, log_node) = (NodeId(1001), Identity::LogNode(NodeId(1)));
+    let address = cluster.get_node(NodeName::LogNode(NodeId(1))).address;
+    for identity in [
+        Identity::GlobalConsumer(node),
+        Identity::Consumer(node, TenantId(7)),
+    ] {
+        let reporter = (NodeRole::PageServer, node);
+        let client = start_reporter(&cluster, &admin, identity, reporter, Lsn(0));
+        wait_until("the broker refuses the consumer", async || {
+            let error = client.get_broker_statuses().remove(0).last_error;
+            error.is_some_and(|error| error.contains(EXPECTED))
+        })
+        .await;
+        let transport = create_transport(&cluster, identity);
+        let channel = transport.create_lazy_channel(&address.to_string(), log_node);
+        let hello = Hello {
+            cluster: admin.get_catalog_client().get_catalog().get_cluster_id(),
+            target: NodeId(1),
+            role: SessionRole::Consumer { node, tenant: None },
+            heartbeat_interval: TIMEOUT,
+            permits_idling: false,
+        };
+        let channel = channel.unwrap();
+        wait_until("the log node refuses the consumer", async || {
+            let result = open_session(channel.clone(), hello).await;
+            result.is_err_and(|error| error.to_string().contains(EXPECTED))
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn consumer_of_another_tenant_with_the_same_id_reads_nothing() {
     let (cluster, admin) = start_cluster(false).await;
     let writer = admin.open_writer(TIMELINE).await.unwrap();
