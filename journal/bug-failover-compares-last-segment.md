@@ -11,14 +11,22 @@ a cascading standby does not. A segment that the log cannot supply ends the comp
 
 **Cost.** A failover reads up to 256 MiB more from the standby and from the log, often from the store. That delay has not been measured.
 
-**Open.** No comparison at the failover can be complete, because the standby destroys the evidence. A restart point removes its own segments, which the second test shows. By PostgreSQL's
+**The evidence can vanish.** No comparison of the standby's WAL can be complete, because the standby destroys the evidence. A restart point removes its own segments, which the second test sets up. By PostgreSQL's
 design, a stream also overwrites the segment in which it starts, and `restore_command` replaces whole files. These rules were considered, and not built:
 
 - Comparing from the last transaction, as `init` does, accepts the copy, which streams later commits too.
 - Refusing each former primary refuses healthy ones, as after a switchover.
 - A marker file from a primary's start until its first confirmation refuses a healthy server that crashes before the removal, or that has written nothing.
-- The module could store a digest of the WAL since the last checkpoint when a former primary starts as a standby, and a gateway and `restore-wal` could compare it. This is the best lead.
+- The module could store a digest of the WAL since the last checkpoint when a former primary starts as a standby, and a gateway and `restore-wal` could compare it.
   It needs a WAL parser in the module, a new file, and a rule for WAL that has expired or that lies beyond a promotion.
 
-**Tests.** `postgres::diverged_standbys::failover_refuses_a_diverged_standby_whose_last_segment_is_equal`, and
-`known_issue_failover_promotes_a_diverged_standby_that_has_removed_its_own_wal`.
+**Second fix.** The first transaction after each start of a database's primary writes a no-op record with a random nonce, and names it in a file. `failover` requires the log to have that record.
+A healthy standby has the file of its source, whose record the log has. A copy that has run as a primary has one of its own, whatever WAL it has removed since. That needs no parser and eight bytes of log.
+
+**Its cost.** One record and three syncs for each start. A former primary that starts as a primary again, accepts a connection and then crashes now needs `pg_rewind`, as it did after a clean stop.
+The failover reads one more block, and waits up to 3 s for it in a store outage.
+
+**Open.** The copy is still promoted if it ran with the module of 0.6.0, if the log at its start has expired, or during a store outage. Refusing then would refuse every standby of a primary that has run for longer than its retention.
+
+**Tests.** `postgres::diverged_standbys::`: `failover_refuses_a_diverged_standby_whose_last_segment_is_equal`, `failover_refuses_a_diverged_standby_that_has_removed_its_own_wal`,
+`failover_accepts_the_start_record_of_a_restarted_primary` and `known_issue_failover_promotes_a_diverged_standby_without_a_start_record`.

@@ -13,6 +13,7 @@ use crate::first_commit::{
 };
 use crate::functions::{log_sequence_use, reset_sequence_use};
 use crate::ownership::record_timelines;
+use crate::start_record::write_start_record;
 use crate::termination::{defer_termination, resume_termination};
 
 static NEXT_UTILITY_HOOK: OnceLock<ffi::ProcessUtility> = OnceLock::new();
@@ -32,6 +33,7 @@ unsafe extern "C" fn handle_transaction_event(event: c_int, _argument: Pointer) 
         match event {
             ffi::XACT_EVENT_PRE_COMMIT => {
                 // The start of a connection is a transaction too.
+                write_start_record();
                 if ffi::am_walsender {
                     admit_standby();
                 }

@@ -160,6 +160,7 @@ unsafe extern "C" {
     /// The first field of a `Port` is its socket.
     pub(crate) static mut MyProcPort: *const c_int;
     pub(crate) static mut ProcDiePending: c_int;
+    pub(crate) static mut ProcLastRecPtr: u64;
     pub(crate) static mut ProcessUtility_hook: Option<ProcessUtility>;
     pub(crate) static mut QueryCancelPending: c_int;
     pub(crate) static mut RmgrTable: [ResourceManager; 256];
@@ -209,6 +210,7 @@ unsafe extern "C" {
     pub(crate) fn GetCommandTagName(tag: c_int) -> *const c_char;
     pub(crate) fn GetTopTransactionId() -> u32;
     pub(crate) fn GetTopTransactionIdIfAny() -> u32;
+    pub(crate) fn GetWALInsertionTimeLine() -> u32;
     pub(crate) fn GetXLogReplayRecPtr(timeline: *mut u32) -> u64;
     pub(crate) fn IsSharedRelation(id: u32) -> bool;
     pub(crate) fn IsSubTransaction() -> bool;
@@ -244,10 +246,12 @@ unsafe extern "C" {
         wait_event: u32,
     ) -> c_int;
     pub(crate) fn XLogBeginInsert();
+    pub(crate) fn XLogFlush(lsn: u64);
     pub(crate) fn XLogInsert(manager: u8, kind: u8) -> u64;
     pub(crate) fn XLogRegisterData(data: *const c_char, byte_count: u32);
     pub(crate) fn load_file(name: *const c_char, is_restricted: bool);
     pub(crate) fn pfree(allocation: Pointer);
+    pub(crate) fn pg_strong_random(buffer: Pointer, byte_count: usize) -> bool;
     pub(crate) fn standard_ProcessUtility(
         statement: Pointer,
         query: *const c_char,

@@ -17,6 +17,7 @@
 //! `first_commit` makes a server that walbroker has not found refuse commits. `promotion` keeps a
 //! crashed standby from becoming a primary, and `old_slots` a former primary from retaining all WAL.
 //! `receiver` gives a standby the timeouts that it lacks, and `ownership` tells the copies of a template apart.
+//! `start_record` does that for the copies of a primary's disk.
 //!
 //! Every `unsafe` function here must run on the main thread of a PostgreSQL process.
 
@@ -38,6 +39,7 @@ mod saved_settings;
 mod shared_state;
 mod standby_name;
 mod start_guard;
+mod start_record;
 mod termination;
 
 use std::ffi::{CStr, c_char, c_int};
@@ -108,6 +110,7 @@ unsafe extern "C" fn initialize_module() {
         functions::install_hook();
         reads::install_hooks();
         promotion::install_hook();
+        start_record::request_start_record();
         if Path::new(promotion::STANDBY_SIGNAL_FILE).exists() {
             old_slots::register_worker();
             receiver::install_hooks();
@@ -118,6 +121,12 @@ unsafe extern "C" fn initialize_module() {
             c"Shows the timelines whose slots this server, or the source of its base backup, has had last.",
             c"".as_ptr(),
             ownership::show_timelines as *mut _,
+        );
+        define_read_only_setting(
+            c"walbroker.start_record",
+            c"Shows the WAL record of the last start of this data directory, or of its source, as a primary.",
+            c"".as_ptr(),
+            start_record::show_start_record as *mut _,
         );
         // `walbroker postgres` reads this setting, so it is defined last.
         define_read_only_setting(

@@ -14,7 +14,7 @@ use crate::old_slots::list_slots;
 const FILE_NAME: &str = "walbroker_timelines";
 
 thread_local! {
-    /// The result of [`show_timelines`].
+    /// The result of [`show_value`].
     static SHOWN_VALUE: RefCell<CString> = RefCell::default();
 }
 
@@ -24,20 +24,25 @@ pub(crate) fn format_timelines() -> String {
     let mut ids = Vec::from_iter(slots.iter().map(|slot| &*slot.timeline));
     ids.dedup();
     match ids[..] {
-        [] => read_file(),
+        [] => read_file(FILE_NAME),
         _ => ids.join(","),
     }
 }
 
 /// The show hook of `walbroker.timelines`.
 pub(crate) extern "C" fn show_timelines() -> *const c_char {
-    SHOWN_VALUE.set(CString::new(format_timelines()).unwrap_or_default());
+    show_value(format_timelines())
+}
+
+/// Returns the result of a show hook, which is valid until the next call.
+pub(crate) fn show_value(value: String) -> *const c_char {
+    SHOWN_VALUE.set(CString::new(value).unwrap_or_default());
     SHOWN_VALUE.with_borrow(|value| value.as_ptr())
 }
 
 /// Must run at the start of each replication connection, and so before each base backup.
 pub(crate) unsafe fn record_timelines() {
-    if write_file().is_err() {
+    if replace_file(FILE_NAME, &format_timelines()).is_err() {
         unsafe {
             report_message(
                 ffi::WARNING,
@@ -48,21 +53,21 @@ pub(crate) unsafe fn record_timelines() {
     }
 }
 
-fn read_file() -> String {
-    let content = fs::read_to_string(FILE_NAME).unwrap_or_default();
+pub(crate) fn read_file(name: &str) -> String {
+    let content = fs::read_to_string(name).unwrap_or_default();
     content.trim().to_owned()
 }
 
-fn write_file() -> io::Result<()> {
-    let timelines = format_timelines();
-    if timelines == read_file() {
+/// Makes `line` the durable content of the file `name` in the data directory.
+pub(crate) fn replace_file(name: &str, line: &str) -> io::Result<()> {
+    if line == read_file(name) {
         return Ok(());
     }
     // A base backup skips files with this prefix.
     let temporary_name = format!("pgsql_tmp_walbroker_{}", std::process::id());
     let mut file = File::create(&temporary_name)?;
-    writeln!(file, "{timelines}")?;
+    writeln!(file, "{line}")?;
     file.sync_all()?;
-    fs::rename(temporary_name, FILE_NAME)?;
+    fs::rename(temporary_name, name)?;
     File::open(".")?.sync_all()
 }

@@ -14,6 +14,8 @@ pub(crate) struct SharedState {
     pub(crate) has_streamed: AtomicBool,
     /// The last checkpoint before the server's start. Zero once walbroker has the WAL of that start.
     pub(crate) unconfirmed_checkpoint_lsn: AtomicU64,
+    /// Whether the server has started as a database's primary, and no process has written its start record.
+    pub(crate) needs_start_record: AtomicBool,
     /// Whether a shutdown has ended the wait of a commit.
     pub(crate) is_stopping: AtomicBool,
     /// Whether a WAL receiver awaits a gateway's answer, or has exited without it or without a login.

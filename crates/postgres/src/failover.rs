@@ -22,6 +22,7 @@ use crate::requirements::check_requirements;
 use crate::server::Server;
 use crate::setup::require_administrator;
 use crate::slots::SlotManager;
+use crate::start_record::verify_start_record;
 use crate::{DatabaseReference, PostgresError, PrimarySettings};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -164,6 +165,7 @@ async fn seal_and_promote(
         let (mut server, ancestry, lsn) =
             prepare_comparison(client, standby, session, spec).await?;
         ancestry.verify_earlier_segments(&mut server, lsn).await?;
+        verify_start_record(client, &mut server, spec.id).await?;
     }
     // An earlier attempt's slot retains nothing once invalidated, and PostgreSQL 18 cannot reuse it.
     let drop_invalidated_slot = format!(

@@ -41,6 +41,7 @@ mod setup;
 mod slots;
 mod socket;
 mod standby;
+mod start_record;
 mod unconfirmed_denial;
 
 pub use backups::{BACKUP_HOLD_PREFIX, record_backup, release_backup};

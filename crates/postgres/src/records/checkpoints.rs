@@ -12,7 +12,7 @@ use crate::PostgresError;
 /// The offset of `checkPoint` in `pg_control`. `checkPointCopy` follows it.
 const CONTROL_CHECKPOINT_OFFSET: usize = 32;
 
-/// A record's `CheckPoint` follows its header, and the id and length of its data.
+/// A record's short data, such as a `CheckPoint`, follows its header, and the id and length of that data.
 const RECORD_DATA_OFFSET: u64 = RECORD_HEADER_BYTES + 2;
 
 /// The offset of `ThisTimeLineID` in a `CheckPoint`.
@@ -52,19 +52,34 @@ impl ControlCheckpoint {
         end_lsn: Lsn,
         is_from_primary: bool,
     ) -> Result<Option<bool>, PostgresError> {
-        let mut reader = RecordReader::new(client, spec, end_lsn);
-        let Some(layout) = reader.read_layout(self.lsn).await? else {
-            return Ok(None);
-        };
         let is_original = |offset: &_| is_from_primary || !NEXT_TRANSACTION_RANGE.contains(offset);
-        // A page header can interrupt a field.
-        for offset in COMPARED_RANGES.into_iter().flatten().filter(is_original) {
-            let lsn = layout.find_record_end(self.lsn, RECORD_DATA_OFFSET + offset as u64);
-            match reader.read_field(layout.skip_header(lsn)).await? {
-                Some([byte]) if byte == self.prefix[offset] => {}
-                field => return Ok(field.map(|_| false)),
-            }
-        }
-        Ok(Some(true))
+        let offsets = COMPARED_RANGES.into_iter().flatten().filter(is_original);
+        let bytes = offsets
+            .map(|offset| (offset, self.prefix[offset]))
+            .collect();
+        compare_record_data(client, spec, self.lsn..end_lsn, bytes).await
     }
+}
+
+/// Returns whether the data of the record at the start of `range` has `bytes` at their offsets, or `None` if
+/// `range` ends too early to tell.
+pub(crate) async fn compare_record_data(
+    client: &Client,
+    spec: &TimelineSpec,
+    range: Range<Lsn>,
+    bytes: Vec<(usize, u8)>,
+) -> Result<Option<bool>, PostgresError> {
+    let mut reader = RecordReader::new(client, spec, range.end);
+    let Some(layout) = reader.read_layout(range.start).await? else {
+        return Ok(None);
+    };
+    // A page header can interrupt a field.
+    for (offset, expected) in bytes {
+        let lsn = layout.find_record_end(range.start, RECORD_DATA_OFFSET + offset as u64);
+        match reader.read_field(layout.skip_header(lsn)).await? {
+            Some([byte]) if byte == expected => {}
+            field => return Ok(field.map(|_| false)),
+        }
+    }
+    Ok(Some(true))
 }

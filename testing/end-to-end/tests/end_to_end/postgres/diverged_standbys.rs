@@ -70,11 +70,9 @@ async fn failover_refuses_a_diverged_standby_whose_last_segment_is_equal() {
     assert_eq!(count_rows(&primary).await, "2");
 }
 
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn known_issue_failover_promotes_a_diverged_standby_that_has_removed_its_own_wal() {
-    let mut host = Host::start().await;
-    let (mut primary, mut copy) = start_diverged_standby(&mut host).await;
+/// Returns a diverged standby that has removed its own WAL, after its primary's crash.
+async fn start_standby_without_own_wal(host: &mut Host) -> LocalPostgres {
+    let (mut primary, mut copy) = start_diverged_standby(host).await;
     reload_settings(&mut copy, "wal_keep_size = 0").await;
     primary.run_query("CHECKPOINT").await.unwrap();
     let lsn = query_lsn(&primary, "pg_current_wal_flush_lsn()").await;
@@ -82,6 +80,44 @@ async fn known_issue_failover_promotes_a_diverged_standby_that_has_removed_its_o
     copy.wait_for_condition(&condition).await.unwrap();
     copy.run_query("CHECKPOINT").await.unwrap();
     primary.stop_server(Signal::QUIT).await.unwrap();
+    copy
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_diverged_standby_that_has_removed_its_own_wal() {
+    let mut host = Host::start().await;
+    let copy = start_standby_without_own_wal(&mut host).await;
+    let command = host.build_server_command(&copy, &FAILOVER_ARGUMENTS);
+    expect_failure(command, "has diverged").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_accepts_the_start_record_of_a_restarted_primary() {
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    crash_and_restart(&mut primary).await;
+    insert_rows(&primary, 1).await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    wait_for_rows(&mut standby, 1).await;
+    let sql = "SHOW walbroker.start_record";
+    let record = standby.run_query(sql).await.unwrap();
+    assert!(!record.is_empty() && record == primary.run_query(sql).await.unwrap());
+    primary.stop_server(Signal::QUIT).await.unwrap();
+    let mut command = host.build_server_command(&standby, &FAILOVER_ARGUMENTS);
+    read_output(&mut command).await.unwrap();
+    assert_eq!(count_rows(&standby).await, "1");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_failover_promotes_a_diverged_standby_without_a_start_record() {
+    let mut host = Host::start().await;
+    let copy = start_standby_without_own_wal(&mut host).await;
+    // The module of version 0.6.0 writes no such file.
+    std::fs::remove_file(copy.data_directory.join("walbroker_start_record")).unwrap();
     let result = read_output(&mut host.build_server_command(&copy, &FAILOVER_ARGUMENTS)).await;
     assert_known_issue(result.is_ok() && count_rows(&copy).await == "0", result);
 }
