@@ -13,3 +13,4 @@
 **Test.** `repair_invalidates_the_commit_times_and_keeps_the_expiry_by_age`, `answer_is_right_after_clock_steps_moves_and_repairs`.
 
 **Rejected.** Discarding at the start on an empty disk would miss `--end-lsn`, and would cost every ordinary replacement its times. A marker for each timeline would cost a bulk repair an object each.
+A returning replica starts empty after a plain move too, so its own series cannot show the repair. Discarding a node's windows whenever it gains a replica would end exact answers after every rebalance.

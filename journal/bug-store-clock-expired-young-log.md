@@ -12,4 +12,7 @@
 
 **Test.** `segment_that_the_store_dates_too_early_is_not_old`, `segments_date_the_log_while_the_store_refuses_the_clock_probe`, `segments_that_are_dated_in_the_future_postpone_no_expiry`.
 
+**No fix is possible for those segments.** An idle timeline's segments were uploaded eight days ago in one run, and a minute ago with a store's clock that was eight days behind in the other. The objects are equal, and only the first may expire.
+Requiring each earlier segment to be old would help only if the error began after them, and only until they are old. Counting all such segments as young would keep every idle timeline of 0.6.0 for good.
+
 **Rejected.** Comparing the later of both times with the earlier of both presents would stop expiry for as long as a bucket's clock lags. Each clock is compared with itself.

@@ -10,6 +10,8 @@ line again. A model reviewer gave the two runs below for each: a node receives e
 | A declared loss beside a block snapshot | The peer's disk is intact. | It is a snapshot from before a commit that the declared disk had. | The declaration exists to continue in the first. |
 | A segment of a pruned term | That term committed the replica's bytes. | A forgotten later term replaced them. | Uploading them repairs the first, and stores wrong bytes in the second. |
 | A segment lost within a minute | The store lost one object. | The bucket was rolled back. | Continuing in the second forks the catalog. |
+| A late DELETE | The store keeps the merged object. | It is rolled back after the DELETE was sent. | A store that deletes no superseded object grows without a limit. |
+| A segment of 0.6.0 with an old time | It is old. | The store's clock was behind. | Only the first may expire, and it must. |
 | A primary at another address | It is stopped. | It runs where no gateway looks. | Neither sends the fleet anything. Its commits fail, so nothing false is acknowledged. |
 | An offline listing | The store has no later batch. | It hides one. | No node answers, and the flag exists to work from the bucket alone. |
 
