@@ -1,4 +1,6 @@
-# A consumer below 8 MiB/s slows no writer further (open)
+# A consumer below 8 MiB/s slows no writer further (open for external consumers)
+
+Page servers now have a [lower minimum](overload-beyond-capacity.md).
 
 **Found by.** A model review of the documented limits of 0.4.0.
 

@@ -357,6 +357,7 @@ impl LogNode {
         let context = &mut self.context;
         context.now = now;
         context.check_session_expiry();
+        context.admission.has_stream_backlog = context.reads.check_stream_backlog(now);
         context.admission.start_iteration(now, &context.disk);
         context.fetches.renew_budget();
         context.reads.renew_budget();

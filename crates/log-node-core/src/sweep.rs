@@ -160,6 +160,7 @@ impl LogNode {
             .collect();
         let previous_limit = context.uploads.get_limit();
         context.uploads.update_limit(context.now, backlogs);
+        (context.admission).set_store_rate(context.uploads.compute_append_rate(context.now));
         if context.uploads.get_limit() != previous_limit {
             context.sessions.expire_peer_heartbeats();
         }

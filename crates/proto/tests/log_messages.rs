@@ -455,6 +455,7 @@ impl Samples {
                     wait_millis: self.numbers[1] as u32,
                     consumer_bytes: self.numbers[1],
                     exact_consumer_bytes: self.numbers[2],
+                    is_store_slow: self.numbers[1] % 2 == 1,
                     slow_consumers: vec![
                         ConsumerSpec::Shard(ShardId(self.numbers[0] as u32)),
                         ConsumerSpec::External(NodeId(self.numbers[1] as u32)),

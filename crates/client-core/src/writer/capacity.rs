@@ -22,6 +22,9 @@ const MIN_FREE_BYTES: u64 = 8 << 20;
 /// What the timelines that wait for credit share. It is small enough to commit soon after an overload.
 pub(super) const MAX_BACKLOG_BYTES: u64 = 32 << 20;
 
+/// A timeline whose waiting appends are smaller sends them in its next turn, however low the rate is.
+pub(super) const MIN_BACKLOG_SHARE_BYTES: u64 = 4 << 10;
+
 /// The least fraction of the free buffer that counts as free for a tenant, so that its blocked
 /// timelines never stop the small appends of its others.
 const TENANT_FREE_DIVISOR: u64 = 16;
@@ -91,15 +94,19 @@ impl Writer {
     /// Returns whether the caller may append `byte_count` bytes to `timeline`.
     pub fn has_capacity(&self, timeline: TimelineId, byte_count: usize) -> bool {
         let buffered_bytes = self.get_buffered_bytes();
-        if buffered_bytes < MAX_TIMELINE_BYTES {
+        let flow = &self.context.flow;
+        if buffered_bytes < MAX_TIMELINE_BYTES && !flow.backlog.is_slow() {
             return true;
         }
         let Some(state) = self.timelines.get_timeline(timeline) else {
             return true;
         };
-        let (queue, timeline_bytes) = (&self.context.flow.queue, state.get_buffered_bytes());
-        let is_within_backlog = buffered_bytes < MAX_BACKLOG_BYTES
-            || state.get_held_bytes() <= queue.compute_share(state.tenant, MAX_BACKLOG_BYTES);
+        let timeline_bytes = state.get_buffered_bytes();
+        let limit_bytes = flow.compute_backlog_limit(&state.get_route());
+        let share_bytes = flow.queue.compute_share(state.tenant, limit_bytes);
+        let is_within_backlog = (buffered_bytes < MAX_BACKLOG_BYTES
+            && flow.backlog.get_held_bytes() < limit_bytes)
+            || state.get_held_bytes() <= share_bytes.max(MIN_BACKLOG_SHARE_BYTES);
         let tenant_bytes = self.context.buffer_usage.tenants[&state.tenant].byte_count;
         let free_bytes = (self.context.buffer_usage)
             .compute_free_bytes(tenant_bytes, state.delegation.is_some());

@@ -11,6 +11,7 @@ use walbroker_catalog::ConsumerSpec;
 use walbroker_core::protocol::{AppendCredit, compute_cost};
 use walbroker_core::{Instant, Membership, NodeId, TenantId, TimelineId};
 
+use super::backlog::Backlog;
 use super::queue::{ScanPosition, SendQueue};
 
 /// No timeline waits for a replica that is this far beyond its credit. It is too slow to keep up.
@@ -54,20 +55,23 @@ impl LinkCredit {
         self.sent_cost.checked_sub(self.credit.as_ref()?.limit_cost)
     }
 
-    fn get_slow_consumers(&self) -> &[ConsumerSpec] {
-        self.credit
-            .as_ref()
-            .map_or(&[], |credit| &credit.slow_consumers)
+    fn has_slow_consumers(&self) -> bool {
+        (self.credit.as_ref()).is_some_and(|it| it.is_store_slow || !it.slow_consumers.is_empty())
+    }
+
+    fn is_consumer_slow(&self, consumer: ConsumerSpec) -> bool {
+        (self.credit.as_ref())
+            .is_some_and(|it| it.is_store_slow || it.slow_consumers.contains(&consumer))
     }
 
     /// Returns whether any timeline must send through the queue.
     fn is_restricted(&self) -> bool {
-        self.find_excess_cost().is_some() || !self.get_slow_consumers().is_empty()
+        self.find_excess_cost().is_some() || self.has_slow_consumers()
     }
 
     fn has_credit(&self, consumer: ConsumerSpec) -> bool {
         self.find_excess_cost().is_none()
-            && (self.consumer_bytes > 0 || !self.get_slow_consumers().contains(&consumer))
+            && (self.consumer_bytes > 0 || !self.is_consumer_slow(consumer))
     }
 
     fn is_awaited(&self, now: Instant) -> bool {
@@ -82,6 +86,7 @@ impl LinkCredit {
 pub(super) struct FlowControl {
     /// The timelines with held appends.
     pub(super) queue: SendQueue,
+    pub(super) backlog: Backlog,
     /// Whether a timeline of `queue` may have become able to send.
     pub(super) is_dirty: bool,
     /// The open sessions.
@@ -121,7 +126,7 @@ impl FlowControl {
         let cost = compute_cost(1, byte_count);
         let link = self.update_link(node, |link| {
             link.sent_cost += cost;
-            if link.get_slow_consumers().contains(&consumer) {
+            if link.is_consumer_slow(consumer) {
                 link.consumer_bytes = link.consumer_bytes.saturating_sub(byte_count as u64);
             }
         });
@@ -190,6 +195,7 @@ impl FlowControl {
     }
 
     pub(super) fn handle_tick(&mut self, now: Instant) {
+        self.backlog.handle_tick(now);
         self.is_dirty |= self
             .wait_deadline
             .take_if(|deadline| *deadline <= now)
@@ -211,9 +217,17 @@ impl FlowControl {
             return None;
         }
         let links = (route.membership.iter_nodes()).filter_map(|node| self.links.get(&node));
-        let links = links.filter(|link| link.get_slow_consumers().contains(&route.consumer));
+        let links = links.filter(|link| link.is_consumer_slow(route.consumer));
         let byte_counts = links.map(|link| link.consumer_bytes);
         byte_counts.filter(|&byte_count| byte_count > 0).min()
+    }
+
+    /// Returns the bytes that the waiting timelines share, as it applies to one with `route`.
+    pub(super) fn compute_backlog_limit(&self, route: &Route) -> u64 {
+        let mut links = (route.membership.iter_nodes()).filter_map(|node| self.links.get(&node));
+        (self.backlog).compute_limit(
+            self.backlog.is_slow() && links.any(|link| link.is_consumer_slow(route.consumer)),
+        )
     }
 
     /// Returns the next waiting timeline that may send, which the caller then lets send.
@@ -283,6 +297,7 @@ mod tests {
             slow_consumers: Vec::new(),
             consumer_bytes: 0,
             exact_consumer_bytes: 0,
+            is_store_slow: false,
         };
         for (loaded_count, is_shedding_expected) in [(3, true), (4, false)] {
             let mut flow = FlowControl::default();

@@ -4,6 +4,7 @@
 //! quorum has flushed. It buffers only uncommitted bytes: a replica that lacks older bytes fetches
 //! them from its peers, or through the writer if it reaches none.
 
+mod backlog;
 mod batch_interval;
 mod capacity;
 mod flow;
@@ -215,6 +216,7 @@ impl Writer {
             (self.context.buffer_usage)
                 .remove_timeline(timeline.tenant, timeline.get_buffered_bytes());
             self.context.flow.queue.remove_timeline(timeline.tenant, id);
+            (self.context.flow.backlog).release_bytes(timeline.get_held_bytes());
         }
     }
 

@@ -22,6 +22,8 @@ pub struct AppendCredit {
     pub consumer_bytes: u64,
     /// Unless it is zero, it replaces `consumer_bytes` for a writer that cuts its appends to fit.
     pub exact_consumer_bytes: u64,
+    /// The node's uploads are behind, so every consumer counts as one of `slow_consumers`.
+    pub is_store_slow: bool,
 }
 
 /// After a refusal, asks which of the bytes from `lsn` to `end_lsn` the replica would accept.

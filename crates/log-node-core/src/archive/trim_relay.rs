@@ -52,7 +52,7 @@ impl Replica {
 
     /// Learns from the timeline's consumer that it needs no byte below `lsn`.
     pub(crate) fn learn_durable_lsn(&mut self, context: &mut Context, lsn: Lsn) {
-        self.page_durable_lsn = self.page_durable_lsn.max(lsn);
+        self.raise_durable_lsn(context, lsn);
         self.trim_log(context);
     }
 

@@ -3,10 +3,12 @@
 //! See `journal/slow-store.md`.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use walbroker_core::protocol::UploadLimit;
+use walbroker_core::timeouts::UPLOAD_PROMISE;
 use walbroker_core::{Instant, SegmentIndex, TimelineId};
 
 use crate::WrittenSegment;
@@ -24,6 +26,14 @@ const MIN_WINDOW_DIVISOR: u64 = 128;
 /// How long the queued segments may take at the current rate. With the duration of an upload, it
 /// stays below the default `upload_stall_timeout`, and leaves time for the rate to fall.
 const MAX_QUEUE_DURATION: Duration = Duration::from_secs(4);
+/// While the queue's delay grows through this range, the limit on appends falls through [`APPEND_FACTORS`].
+/// There is none below it.
+const LIMITED_DELAYS: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(12);
+/// As multiples of the upload rate. Three replicas take each byte and one uploads it, so 3 keeps the delay.
+const APPEND_FACTORS: Range<f64> = 1.5..5.0;
+const MIN_APPEND_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
+/// A quiet timeline's segment overtakes that of a busy one that is at most this much older, or late anyway.
+const MAX_OVERTAKING: Duration = Duration::from_secs(4);
 /// A single failure this soon after a success is no outage.
 const SUCCESS_VALIDITY: Duration = Duration::from_secs(2);
 /// Nor are failed retries, for this much longer.
@@ -192,11 +202,17 @@ impl UploadQueue {
         let retry =
             (self.waiting_retries.first()).filter(|_| count_retries() < self.max_retry_count);
         let first = self.waiting.first();
+        // Under a lasting overload, quiet timelines' segments never run out.
+        let due_following = (self.waiting.range(first_following..))
+            .find(|upload| self.integral_time < upload.commit_time + UPLOAD_PROMISE)
+            .filter(|upload| {
+                first.is_some_and(|it| upload.commit_time + MAX_OVERTAKING < it.commit_time)
+            });
         let next = match self.integral_time < self.reversal_end_time {
             true => (self.waiting.range(..first_following).next_back())
                 .or(first)
                 .or(retry),
-            false => first.into_iter().chain(retry).min(),
+            false => due_following.or(first.into_iter().chain(retry).min()),
         };
         next.copied()
     }
@@ -330,26 +346,14 @@ impl UploadQueue {
         }
         // While a lease is being confirmed or moved, its timeline is not in the queue.
         self.limit_expiry = now + self.mean_duration;
-        // By Little's law. An upload that is overdue lowers the rate before it has finished.
-        let min_duration = self.mean_duration.max(Duration::from_millis(1));
-        let queue_bytes: u64 = self
-            .active
-            .values()
-            .map(|upload| {
-                let duration = min_duration.max(now - upload.start_time);
-                (upload.byte_count as f64 * MAX_QUEUE_DURATION.div_duration_f64(duration)) as u64
-            })
-            .sum();
-        // New uploads look fast while the window grows into a limited bandwidth.
-        let measured_bytes = self.seconds_per_byte.map_or(u64::MAX, |seconds| {
-            (MAX_QUEUE_DURATION.as_secs_f64() / seconds) as u64
-        });
+        let queue_bytes =
+            (self.estimate_upload_rate(now) * MAX_QUEUE_DURATION.as_secs_f64()) as u64;
         let verifying_bytes: u64 = self
             .verifying
             .values()
             .map(|pending| pending.byte_count)
             .sum();
-        let total_bytes = self.active_bytes + verifying_bytes + queue_bytes.min(measured_bytes);
+        let total_bytes = self.active_bytes + verifying_bytes + queue_bytes;
         self.limit = Some(UploadLimit {
             backlog_bytes: compute_fair_limit(total_bytes, backlogs),
             upload_millis: self
@@ -358,6 +362,36 @@ impl UploadQueue {
                 .try_into()
                 .unwrap_or(u32::MAX),
         });
+    }
+
+    /// Returns the bytes per second at which the node may take appends, if its queue is long. The backlog limit
+    /// allows each timeline one waiting segment, and those of many timelines can take minutes.
+    pub(crate) fn compute_append_rate(&self, now: Instant) -> Option<f64> {
+        self.limit?;
+        let upload_rate = self.estimate_upload_rate(now);
+        let (mut waiting_bytes, mut commit_time) = (0, now);
+        for upload in &self.waiting {
+            waiting_bytes += upload.byte_count;
+            commit_time = commit_time.min(upload.commit_time);
+        }
+        let delay_seconds =
+            (waiting_bytes as f64 / upload_rate).max((now - commit_time).as_secs_f64());
+        let Range { start, end } = LIMITED_DELAYS;
+        let progress = (delay_seconds - start.as_secs_f64()) / (end - start).as_secs_f64();
+        let factor =
+            APPEND_FACTORS.end - progress.min(1.0) * (APPEND_FACTORS.end - APPEND_FACTORS.start);
+        (progress >= 0.0 && upload_rate > 0.0)
+            .then(|| MIN_APPEND_BYTES_PER_SECOND.max(factor * upload_rate))
+    }
+
+    /// Returns the bytes per second by Little's law. An upload that is overdue lowers it before it has finished.
+    fn estimate_upload_rate(&self, now: Instant) -> f64 {
+        let min_duration = self.mean_duration.max(Duration::from_millis(1));
+        let rates = self.active.values().map(|upload| {
+            upload.byte_count as f64 / min_duration.max(now - upload.start_time).as_secs_f64()
+        });
+        // New uploads look fast while the window grows into a limited bandwidth.
+        (rates.sum::<f64>()).min(self.seconds_per_byte.map_or(f64::INFINITY, f64::recip))
     }
 
     fn advance_integral(&mut self, now: Instant) {

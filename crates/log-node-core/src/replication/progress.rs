@@ -3,7 +3,7 @@
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::progress::Progress;
 use walbroker_core::protocol::{ReplicaState, ReplyBody, SessionRole};
-use walbroker_core::{Instant, NodeId};
+use walbroker_core::{Instant, Lsn, NodeId};
 
 use crate::context::Context;
 use crate::disk_queue::Output;
@@ -124,13 +124,13 @@ impl Replica {
     pub(crate) fn learn_peer_progress(&mut self, context: &mut Context, progress: &Progress) {
         self.learn_commit(progress.term, progress.commit_lsn);
         self.update_uploader(|uploader, view| uploader.learn_lease(context, view, progress.lease));
-        self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
+        self.raise_durable_lsn(context, progress.page_durable_lsn);
         self.learn_uploaded(context, progress.uploaded_lsn);
         self.serve_committed(context);
     }
 
     pub(crate) fn learn_consumer_progress(&mut self, context: &mut Context, progress: &Progress) {
-        self.page_durable_lsn = self.page_durable_lsn.max(progress.page_durable_lsn);
+        self.raise_durable_lsn(context, progress.page_durable_lsn);
         context
             .observations
             .record_consumer_report(context.now, self.spec.id);
@@ -141,6 +141,15 @@ impl Replica {
             self.consumer_applied_lsn = applied_lsn;
         }
         self.trim_log(context);
+    }
+
+    pub(crate) fn raise_durable_lsn(&mut self, context: &mut Context, lsn: Lsn) {
+        if lsn > self.page_durable_lsn {
+            let byte_count = lsn - std::mem::replace(&mut self.page_durable_lsn, lsn);
+            if let Some(node) = self.consumer_node {
+                context.admission.record_checkpoint(node, byte_count);
+            }
+        }
     }
 
     pub(crate) fn add_statistics(&self, now: Instant, statistics: &mut NodeStatistics) {

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use walbroker_core::flow::{Account, FairQueue, MemoryBudget, MemoryOwner, Reservation};
@@ -23,6 +24,8 @@ const MAX_NODE_READ_COUNT: usize = 1024;
 const MAX_CATCH_UP_COST: u64 = 1 << 20;
 /// What such a read costs beside its bytes.
 const CATCH_UP_OVERHEAD_BYTES: u64 = 8 << 10;
+/// The streams of a consumer that has just subscribed wait for less than this.
+const MAX_STREAM_WAIT: Duration = Duration::from_millis(500);
 /// The waiting reads that a session may have although its account is full.
 const GUARANTEED_WAITING_COUNT: usize = 32;
 /// What clients may copy from the cache in one iteration of the driver.
@@ -73,6 +76,10 @@ impl PendingRead {
                 .reservation
                 .as_ref()
                 .map_or(end, |reservation| end.min(start + reservation.get_size()))
+    }
+
+    fn is_for_stream(&self) -> bool {
+        matches!(self.purpose, ReadPurpose::Stream(_))
     }
 
     fn get_flow_key(&self) -> FlowKey {
@@ -134,11 +141,24 @@ pub(crate) struct ReadQueue {
     pub(crate) is_interrupted: bool,
     /// What this iteration has spent of [`MAX_CATCH_UP_COST`].
     catch_up_cost: u64,
+    /// Since when every iteration has spent that, and left local reads of streams waiting.
+    stream_wait_time: Option<Instant>,
 }
 
 impl ReadQueue {
     pub(crate) fn renew_budget(&mut self) {
         self.catch_up_cost = 0;
+    }
+
+    /// Precedes [`Self::renew_budget`]. Returns whether the node commits faster than its streams are read.
+    pub(crate) fn check_stream_backlog(&mut self, now: Instant) -> bool {
+        let is_waiting = self.is_budget_spent()
+            && self
+                .node_reads
+                .front()
+                .is_some_and(PendingRead::is_for_stream);
+        self.stream_wait_time = is_waiting.then(|| self.stream_wait_time.unwrap_or(now));
+        (self.stream_wait_time).is_some_and(|time| now - time >= MAX_STREAM_WAIT)
     }
 
     /// Returns whether further reads of nodes wait for [`Self::renew_budget`].
@@ -176,7 +196,9 @@ impl ReadQueue {
             };
             // Database reads wait for streams, so these precede catch-up.
             return match read.purpose {
-                ReadPurpose::Stream(_) => reads.push_front(read),
+                ReadPurpose::Stream(_) => {
+                    reads.insert(reads.partition_point(PendingRead::is_for_stream), read)
+                }
                 _ => reads.push_back(read),
             };
         }
@@ -202,11 +224,8 @@ impl ReadQueue {
         let has_capacity =
             usage.is_within(MAX_NODE_READ_COUNT, max_node_bytes) && !self.is_budget_spent();
         let has_store_capacity = store_usage.is_within(MAX_NODE_READ_COUNT / 2, max_node_bytes / 2);
-        let get_priority = |reads: &VecDeque<PendingRead>| {
-            reads
-                .front()
-                .map(|read| matches!(read.purpose, ReadPurpose::Stream(_)))
-        };
+        let get_priority =
+            |reads: &VecDeque<PendingRead>| reads.front().map(PendingRead::is_for_stream);
         let is_store_next = has_store_capacity
             && get_priority(&self.node_store_reads) >= get_priority(&self.node_reads);
         let reads = if is_store_next {
@@ -358,5 +377,47 @@ impl ReadQueue {
         }
         read.reservation = Some(reservation);
         Some(read)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::NodeId;
+    use walbroker_core::protocol::SessionRole;
+
+    use super::*;
+
+    #[test]
+    fn streams_are_read_in_order_before_fetches_and_a_lasting_backlog_is_reported() {
+        let mut queue = ReadQueue::default();
+        let role = SessionRole::Consumer {
+            node: NodeId(1),
+            tenant: None,
+        };
+        for number in 0..1000 {
+            let read = PendingRead {
+                timeline: TimelineId::from(number),
+                session: SessionId(0),
+                range: Lsn(0)..Lsn(100),
+                purpose: match number {
+                    0 => ReadPurpose::Fetch { log_version: 0 },
+                    _ => ReadPurpose::Stream(StreamEpoch::default()),
+                },
+                store_owner: None,
+                reservation: None,
+            };
+            queue.push_read(role.into(), TenantId(0), read);
+        }
+        let mut numbers = Vec::new();
+        let backlogs = Vec::from_iter((0..9).filter(|&index| {
+            let now = Instant::ZERO + Duration::from_millis(100 * index);
+            let has_backlog = queue.check_stream_backlog(now);
+            queue.renew_budget();
+            let reads = std::iter::from_fn(|| queue.pop_admissible(u64::MAX));
+            numbers.extend(reads.map(|read| read.timeline.low));
+            has_backlog
+        }));
+        assert_eq!(numbers, Vec::from_iter((1..1000).chain([0])));
+        assert_eq!(backlogs, [6, 7]);
     }
 }

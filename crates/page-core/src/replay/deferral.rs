@@ -29,6 +29,7 @@ impl Replay {
             limit_bytes,
             mut total_bytes,
             followed_bytes,
+            ..
         } = self.memory;
         if followed_bytes > limit_bytes / 2 {
             if !shard.is_followed {
@@ -46,6 +47,7 @@ impl Replay {
             limit_bytes,
             mut total_bytes,
             followed_bytes,
+            ..
         } = self.memory;
         total_bytes = total_bytes.max(followed_bytes + limit_bytes / 2);
         let is_admitted = |chunk: &&Chunk| {

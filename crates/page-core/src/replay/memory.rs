@@ -34,6 +34,8 @@ pub(super) struct MemoryUsage {
     pub(super) total_bytes: usize,
     /// The part of `total_bytes` in followed shards.
     pub(super) followed_bytes: usize,
+    /// The sum of all growth in owned shards.
+    pub(super) added_bytes: u64,
 }
 
 impl MemoryUsage {
@@ -56,6 +58,8 @@ impl MemoryUsage {
         self.total_bytes = self.total_bytes + current - previous;
         if shard.is_followed {
             self.followed_bytes = self.followed_bytes + current - previous;
+        } else {
+            self.added_bytes += current.saturating_sub(previous) as u64;
         }
     }
 
@@ -91,14 +95,34 @@ impl MemoryUsage {
 }
 
 impl Replay {
-    /// Returns whether the owned shards use 3/5 of the memory that the followed ones leave. Timelines pause soon after.
-    pub(crate) fn is_owned_memory_short(&self) -> bool {
+    /// Returns the memory that remains until timelines pause, if the owned shards use a third of what the
+    /// followed ones leave. All their larger ones are being checkpointed by then.
+    pub(crate) fn find_scarce_memory(&self) -> Option<usize> {
         let MemoryUsage {
             limit_bytes,
             total_bytes,
             followed_bytes,
+            ..
         } = self.memory;
-        total_bytes - followed_bytes > limit_bytes.saturating_sub(followed_bytes) / 5 * 3
+        (total_bytes - followed_bytes > limit_bytes.saturating_sub(followed_bytes) / 3)
+            .then(|| (limit_bytes - limit_bytes / RESERVE_DIVISOR).saturating_sub(total_bytes))
+    }
+
+    /// Iterates over the owned shards that have a paused timeline.
+    pub(crate) fn iter_paused_shards(&self) -> impl Iterator<Item = ShardId> {
+        (self.shards.iter())
+            .filter(|(_, shard)| !shard.is_followed && !shard.paused_timelines.is_empty())
+            .map(|(&id, _)| id)
+    }
+
+    /// Returns by how much the changes of owned shards have ever grown.
+    pub(crate) fn get_added_bytes(&self) -> u64 {
+        self.memory.added_bytes
+    }
+
+    /// Returns when the pending checkpoint of `shard` has started.
+    pub(crate) fn find_checkpoint_start(&self, shard: ShardId) -> Option<Instant> {
+        self.shards[&shard].schedule.get_pending_start_time()
     }
 
     /// Returns the paused timelines for which enough memory is free again, unless their changes were discarded.

@@ -7,7 +7,7 @@ use walbroker_core::{Instant, ShardId};
 
 use super::{CheckpointView, Role, ShardCommand, ShardTable, Slot, WriteOutcome, WriteStatus};
 use crate::replay::CheckpointTicket;
-use crate::{Checkpoint, PageServerEvent, is_checkpoint_slow};
+use crate::{Checkpoint, PageServerEvent};
 
 /// Claims whose retries succeed sooner say nothing about this server's access to the store.
 const MIN_CLAIM_FAILURE_DURATION: Duration = Duration::from_secs(2);
@@ -136,8 +136,10 @@ impl<V: CheckpointView> ShardTable<V> {
     /// Slower writers would not end an outage.
     pub(super) fn apply_backpressure(&mut self) {
         let pending_duration = self.replay.get_pending_duration(self.now);
-        let is_behind = self.replay.get_paused_count(false) > 0
-            || is_checkpoint_slow(pending_duration) && self.replay.is_owned_memory_short();
+        let forecast = &mut self.memory_forecast;
+        forecast.record_growth(self.now, self.replay.get_added_bytes());
+        forecast.record_pauses(self.replay.iter_paused_shards());
+        let is_behind = forecast.poll_signal(self.replay.find_scarce_memory(), pending_duration);
         if is_behind && self.write_progress.is_advancing(self.now, pending_duration) {
             self.commands.push(ShardCommand::SignalBacklog);
         }
@@ -145,6 +147,9 @@ impl<V: CheckpointView> ShardTable<V> {
 
     pub(super) fn handle_commit(&mut self, shard: ShardId, claim: u64, view: V) {
         self.handle_write_outcome(self.now, WriteOutcome::Success);
+        if let Some(start_time) = self.replay.find_checkpoint_start(shard) {
+            self.memory_forecast.record_commit(self.now, start_time);
+        }
         let checkpoint = self.replay.handle_commit(shard);
         let positions: Vec<_> = (checkpoint.timelines.iter())
             .map(|entry| (entry.position.timeline, entry.position.lsn))

@@ -12,6 +12,7 @@ mod fixture;
 mod hibernation_tests;
 mod lag;
 mod lifecycle;
+mod memory_forecast;
 mod messages;
 mod pacing;
 mod rebuild;
@@ -34,6 +35,7 @@ pub use self::checkpoints::{CheckpointRequest, CheckpointStatus};
 pub(super) use self::lag::MAX_TIMELINE_LAG;
 pub use self::lag::{PAUSED_LAG, ShardLags};
 use self::lifecycle::{Phase, Slot};
+use self::memory_forecast::MemoryForecast;
 pub use self::messages::{CheckpointView, PageLookup, ShardCommand, StoreTask, TaskEvent, TaskId};
 use self::pacing::ChangeBudgets;
 use self::streams::find_start_position;
@@ -95,6 +97,7 @@ pub struct ShardTable<V> {
     tick_time: Option<Instant>,
     change_budgets: ChangeBudgets,
     write_progress: WriteProgress,
+    memory_forecast: MemoryForecast,
     task_count: u64,
     commands: Vec<ShardCommand<V>>,
 }
@@ -115,6 +118,7 @@ impl<V: CheckpointView> ShardTable<V> {
             tick_time: None,
             change_budgets: ChangeBudgets::default(),
             write_progress: WriteProgress::default(),
+            memory_forecast: MemoryForecast::default(),
             task_count: 0,
             commands: Vec::new(),
         }

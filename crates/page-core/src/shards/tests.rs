@@ -130,18 +130,38 @@ fn paused_timeline_slows_its_writer_only_on_the_owner_and_not_in_an_outage() {
 }
 
 #[test]
-fn slow_checkpoint_slows_the_writers_before_a_timeline_pauses() {
-    for (page_count, is_signal_expected) in [(8, false), (20, true)] {
+fn writers_that_obey_the_signal_use_the_memory_and_cause_no_long_pause() {
+    for checkpoint_millis in [4000, 6000, 9000] {
         let mut fleet = Fleet::new(true);
-        (0..page_count).for_each(|number| fleet.append_update(number, 0, &[1; 8000]));
-        fleet.deliver_bytes(0, usize::MAX);
-        let signals = [(); 3].map(|()| {
-            fleet.advance_time(Duration::from_secs(1));
+        let (mut record_count, mut signal_count, mut peak_bytes, mut pause_millis) = (0, 0, 0, 0);
+        for millis in (50..=60_000).step_by(50) {
+            if !std::mem::take(&mut fleet.servers[0].has_signalled_backlog) {
+                let (page_number, part) =
+                    (record_count % PAGE_COUNT, record_count / PAGE_COUNT % 2);
+                fleet.append_update(page_number, 4096 * part as u16, &[1; 4000]);
+                record_count += 1;
+            } else {
+                signal_count += 1;
+            }
+            fleet.deliver_bytes(0, usize::MAX);
+            fleet.advance_time(Duration::from_millis(50));
+            if millis % checkpoint_millis == 0 {
+                fleet.execute_task(0);
+                fleet.deliver_event(0);
+            }
             fleet.handle_tick(0);
-            fleet.servers[0].has_signalled_backlog
-        });
-        assert_eq!(signals, [false, false, is_signal_expected]);
-        assert!(!fleet.servers[0].is_paused);
+            let server = &fleet.servers[0];
+            pause_millis = (pause_millis + 50) * u32::from(server.is_paused);
+            assert!(
+                pause_millis <= 2000,
+                "{checkpoint_millis}: paused at {millis} ms"
+            );
+            peak_bytes = peak_bytes.max(server.table.get_replay().get_memory_bytes());
+        }
+        assert!(
+            peak_bytes > MEMORY_LIMIT_BYTES / 2 && signal_count > 0,
+            "{checkpoint_millis}: {signal_count} signals, peak of {peak_bytes} bytes"
+        );
     }
 }
 

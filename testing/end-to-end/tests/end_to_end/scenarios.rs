@@ -79,6 +79,7 @@ define_scenario_tests! {
     #[ignore] large_segments_are_stored_in_time_on_a_slow_store: "slow-store-large-segments",
     #[ignore] limited_bandwidth_slows_only_the_busy_timeline: "store-bandwidth",
     #[ignore] many_busy_timelines_spare_the_quiet_ones: "many-busy-timelines",
+    #[ignore] slow_checkpoints_slow_the_writers_and_fail_no_read: "slow-checkpoints",
     #[ignore] stalled_checkpoints_refuse_only_the_busy_timeline: "stalled-checkpoints",
     #[ignore] deleted_timelines_do_not_return: "deletion-churn",
     #[ignore] space_follows_live_data_under_churn: "soak",

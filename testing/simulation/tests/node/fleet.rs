@@ -10,7 +10,9 @@ use walbroker_client_core::writer::{Writer, WriterEvent};
 use walbroker_core::links::{LinkCommand, LinkEvent};
 use walbroker_core::protocol::*;
 use walbroker_core::storage::WriteOperation;
-use walbroker_core::{Instant, NodeId, TenantId, TimelineId, WriterId};
+use walbroker_core::{
+    Instant, NodeId, SegmentIndex, SegmentSize, ShardId, TenantId, TimelineId, WriterId,
+};
 use walbroker_log_node_core::{Action, Completion, LogNode, SessionId, UploadOutcome};
 
 use crate::fixture::*;
@@ -26,8 +28,12 @@ pub(crate) struct Timeline {
     pub(crate) tenant: u32,
     pub(crate) writer: usize,
     pub(crate) consumer: u32,
+    /// Replaces `consumer` by the first shard.
+    pub(crate) has_page_server: bool,
+    pub(crate) segment_size: SegmentSize,
     pub(crate) appended_bytes: u64,
     pub(crate) committed_bytes: u64,
+    pub(crate) stored_bytes: u64,
 }
 
 pub(crate) struct Node {
@@ -39,6 +45,10 @@ pub(crate) struct Node {
     /// Without it, the node gets no request for credit, as from a client of version 0.3.0.
     pub(crate) sends_credit: bool,
     pub(crate) received_bytes: u64,
+    /// Without it, uploads take no time.
+    pub(crate) upload_bytes_per_step: Option<u64>,
+    /// The uploads in order of their start, each with its unsent bytes.
+    uploads: VecDeque<(u64, TimelineId, SegmentIndex)>,
     sync_time: Option<Instant>,
     /// The unread requests of each log node and then of each writer. The index is the session.
     sockets: Vec<VecDeque<Request>>,
@@ -84,7 +94,11 @@ impl Fleet {
             .zip(0..)
             .map(|(timeline, id)| TimelineRequest {
                 tenant: TenantId(timeline.tenant),
-                consumer: Some(ConsumerSpec::External(NodeId(100 + timeline.consumer))),
+                consumer: Some(match timeline.has_page_server {
+                    true => ConsumerSpec::Shard(ShardId(0)),
+                    false => ConsumerSpec::External(NodeId(100 + timeline.consumer)),
+                }),
+                segment_size: timeline.segment_size,
                 ..TimelineRequest::new(TimelineId::from(id))
             });
         let catalog = build_catalog_with(log_nodes, &Vec::from_iter(requests));
@@ -98,12 +112,16 @@ impl Fleet {
             let writer = &mut writers[timelines[spec.id.low as usize].writer];
             writer.open_timeline(Instant::ZERO, &spec, WriterId(1), Candidacy::Open);
         }
+        let consumer = match timelines[0].has_page_server {
+            true => catalog.get_shard(ShardId(0)).unwrap().owner,
+            false => NodeId(100),
+        };
         let nodes = log_nodes.iter().map(|&id| {
             let mut state = start_node(id, &catalog);
             let hello = build_hello(
                 id,
                 SessionRole::Consumer {
-                    node: NodeId(100),
+                    node: consumer,
                     tenant: None,
                 },
             );
@@ -118,6 +136,8 @@ impl Fleet {
                 compaction_debt: 0.0,
                 sends_credit: true,
                 received_bytes: 0,
+                upload_bytes_per_step: None,
+                uploads: VecDeque::new(),
                 sync_time: None,
                 sockets: vec![VecDeque::new(); log_nodes.len() + writer_count],
                 peer_count: log_nodes.len(),
@@ -281,17 +301,32 @@ impl Fleet {
                     task,
                     result: Ok(Bytes::from_static(&DATA[..plan.get_byte_count() as usize])),
                 },
-                Action::Upload { plan, segment, .. } => Completion::Upload {
-                    timeline: plan.timeline,
-                    segment,
-                    outcome: UploadOutcome::Stored,
-                },
+                Action::Upload { plan, segment, .. } => {
+                    (node.uploads).push_back((plan.get_byte_count(), plan.timeline, segment));
+                    continue;
+                }
                 Action::CompareSegment { plan, segment, .. } => Completion::CompareSegment {
                     timeline: plan.timeline,
                     segment,
                     outcome: UploadOutcome::Stored,
                 },
                 _ => continue,
+            };
+            state.handle_completion(now, completion);
+        }
+        let mut free_bytes = node.upload_bytes_per_step.unwrap_or(u64::MAX);
+        while let Some((_, id, segment)) = node.uploads.pop_front_if(|(unsent_bytes, ..)| {
+            let byte_count = free_bytes.min(*unsent_bytes);
+            (free_bytes, *unsent_bytes) = (free_bytes - byte_count, *unsent_bytes - byte_count);
+            *unsent_bytes == 0
+        }) {
+            let timeline = &mut self.timelines[id.low as usize];
+            let end_lsn = timeline.segment_size.get_range(segment).end;
+            timeline.stored_bytes = timeline.stored_bytes.max(end_lsn.0);
+            let completion = Completion::Upload {
+                timeline: id,
+                segment,
+                outcome: UploadOutcome::Stored,
             };
             state.handle_completion(now, completion);
         }

@@ -8,3 +8,4 @@ mod overload;
 mod pauses;
 mod slow_disk;
 mod slow_nodes;
+mod slow_store;

@@ -11,7 +11,7 @@ use super::TimelineWriter;
 use super::merging::{MAX_MERGED_BYTES, merge_chunks};
 use super::reservations::count_chunks_below;
 use crate::writer::Context;
-use crate::writer::capacity::MAX_BACKLOG_BYTES;
+use crate::writer::capacity::MIN_BACKLOG_SHARE_BYTES;
 use crate::writer::flow::Route;
 
 /// What a timeline sends before the queue selects the next one.
@@ -25,6 +25,8 @@ pub(super) struct HeldChunks {
     /// They start at the timeline's `end_lsn`.
     chunks: VecDeque<Bytes>,
     byte_count: u64,
+    /// The largest `byte_count` since it was last within its share or one turn.
+    peak_bytes: u64,
 }
 
 impl TimelineWriter {
@@ -51,6 +53,7 @@ impl TimelineWriter {
         (context.flow).detect_starvation(context.now, &self.membership);
         let held = self.held.get_or_insert_default();
         held.byte_count += chunk.len() as u64;
+        context.flow.backlog.add_bytes(chunk.len() as u64);
         held.chunks.push_back(chunk);
     }
 
@@ -82,10 +85,23 @@ impl TimelineWriter {
         }
         self.send_chunks(context, start_lsn);
         // A backlog from before the others waited exceeds its share of the buffer. It gets as many
-        // shares of the rate, so that all backlogs commit in about the same time.
+        // shares of the rate, so that all backlogs commit in about the same time. By its present size,
+        // it would only decay exponentially.
+        let limit_bytes = context.flow.compute_backlog_limit(&self.get_route());
+        (context.flow.backlog).release_bytes(self.end_lsn - start_lsn);
         let queue = &mut context.flow.queue;
-        let share_bytes = (MAX_BACKLOG_BYTES / queue.get_timeline_count(self.tenant)).max(cost);
-        let timeline_cost = (cost * share_bytes).div_ceil(held.byte_count.max(share_bytes));
+        let share_bytes =
+            (limit_bytes / queue.get_timeline_count(self.tenant)).max(MIN_BACKLOG_SHARE_BYTES);
+        held.peak_bytes = match held.byte_count > share_bytes.max(cost) {
+            true => held.peak_bytes.max(held.byte_count),
+            false => 0,
+        };
+        let mut timeline_cost = (cost * share_bytes).div_ceil(held.peak_bytes.max(share_bytes));
+        if let Some(round_bytes) = context.flow.backlog.find_round_bytes() {
+            // The append after a large turn must not wait for several rounds of small ones.
+            let max_cost = round_bytes / queue.get_timeline_count(self.tenant);
+            timeline_cost = timeline_cost.min(max_cost.max(MIN_BACKLOG_SHARE_BYTES));
+        }
         held.byte_count -= self.end_lsn - start_lsn;
         if held.byte_count > 0 {
             self.held = Some(held);
@@ -95,7 +111,7 @@ impl TimelineWriter {
         queue.charge_turn(self.tenant, self.id, cost, timeline_cost);
     }
 
-    pub(super) fn get_route(&self) -> Route {
+    pub(in crate::writer) fn get_route(&self) -> Route {
         Route {
             tenant: self.tenant,
             membership: self.membership,

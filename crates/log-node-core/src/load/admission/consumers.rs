@@ -1,4 +1,7 @@
 //! The rate of the appends whose consumer cannot apply them as fast as they arrive.
+//!
+//! The limit falls while a consumer signals. That of a page server then rises gradually, so that the server
+//! can hold it at any rate by how often it signals.
 
 use std::time::Duration;
 
@@ -7,6 +10,7 @@ use walbroker_catalog::ConsumerSpec;
 use walbroker_core::protocol::BACKLOG_SIGNAL_INTERVAL;
 use walbroker_core::{Instant, NodeId, TenantId};
 
+use super::MIN_BYTES_PER_SECOND;
 use crate::TICK_INTERVAL;
 
 /// A consumer that stops signalling has caught up or has failed. Neither may slow its writers.
@@ -14,17 +18,68 @@ const SIGNAL_VALIDITY: Duration = BACKLOG_SIGNAL_INTERVAL.saturating_mul(3);
 /// While a consumer is behind, its timelines get this share of their recent rate. That lowers the
 /// recent rate too, so the limit keeps falling until the consumer catches up.
 const RATE_SHARE: f64 = 0.6;
+/// The share once no consumer signals. Without any limit, the writers' whole backlog would arrive at once.
+const RECOVERY_RATE_SHARE: f64 = 1.5;
 /// The time constant of the recent rate.
 const RATE_TICK_COUNT: u32 = 10;
+/// The time constant of the rate of checkpoints, which are seconds apart.
+const CHECKPOINT_RATE_TICK_COUNT: u32 = 200;
+/// Each tick with a page server's signal adds this many to its recovery, up to the maximum.
+const RECOVERY_TICKS_PER_SIGNAL: u32 = 2;
+const MAX_RECOVERY_TICK_COUNT: u32 = 80;
+/// The minimum rate halves with each this many ticks of recovery, so a short signal barely lowers it.
+const HALVING_TICK_COUNT: f64 = 16.0;
+
+#[derive(Debug, Default)]
+struct SlowConsumer {
+    signal_expiry: Instant,
+    tenant: Option<TenantId>,
+    /// How timelines name it.
+    specs: Vec<ConsumerSpec>,
+    /// For how long the limit outlasts the signal. It stays 0 for an external consumer.
+    recovery_tick_count: u32,
+}
+
+impl SlowConsumer {
+    fn is_page_server(&self) -> bool {
+        matches!(self.specs.first(), Some(ConsumerSpec::Shard(_)))
+    }
+}
+
+/// The bytes of each consumer, which decay with a time constant of `TICK_COUNT` ticks.
+#[derive(Debug, Default)]
+struct RecentBytes<const TICK_COUNT: u32>(FxHashMap<NodeId, u64>);
+
+impl<const TICK_COUNT: u32> RecentBytes<TICK_COUNT> {
+    #[inline]
+    fn add_bytes(&mut self, node: NodeId, byte_count: u64) {
+        let total_bytes = self.0.entry(node).or_default();
+        *total_bytes = total_bytes.saturating_add(byte_count);
+    }
+
+    fn handle_tick(&mut self) {
+        self.0.retain(|_, byte_count| {
+            *byte_count -= byte_count.div_ceil(TICK_COUNT.into());
+            *byte_count > 0
+        });
+    }
+
+    fn get_bytes_per_second(&self, node: NodeId) -> f64 {
+        *self.0.get(&node).unwrap_or(&0) as f64 / (TICK_INTERVAL * TICK_COUNT).as_secs_f64()
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct ConsumerRates {
-    recent_bytes: FxHashMap<NodeId, u64>,
-    /// Each consumer that is behind, until when, its tenant, and how timelines name it.
-    signals: FxHashMap<NodeId, (Instant, Option<TenantId>, Vec<ConsumerSpec>)>,
+    appended: RecentBytes<RATE_TICK_COUNT>,
+    checkpointed: RecentBytes<CHECKPOINT_RATE_TICK_COUNT>,
+    slow_consumers: FxHashMap<NodeId, SlowConsumer>,
+    /// While uploads are behind, the bytes per second for all timelines.
+    pub(super) store_rate: Option<f64>,
 }
 
 impl ConsumerRates {
+    /// `specs` start with the shards of `node`, if it owns any.
     pub(super) fn record_signal(
         &mut self,
         now: Instant,
@@ -32,34 +87,76 @@ impl ConsumerRates {
         tenant: Option<TenantId>,
         specs: Vec<ConsumerSpec>,
     ) {
-        self.signals
-            .insert(node, (now + SIGNAL_VALIDITY, tenant, specs));
+        let consumer = self.slow_consumers.entry(node).or_default();
+        consumer.signal_expiry = now + SIGNAL_VALIDITY;
+        (consumer.tenant, consumer.specs) = (tenant, specs);
     }
 
-    /// Returns whether `node` is behind.
+    /// Returns whether the timelines of `node` are limited.
     #[inline]
     pub(super) fn record_append(&mut self, node: NodeId, byte_count: u64) -> bool {
-        *self.recent_bytes.entry(node).or_default() += byte_count;
-        self.signals.contains_key(&node)
+        self.appended.add_bytes(node, byte_count);
+        self.slow_consumers.contains_key(&node)
+    }
+
+    pub(super) fn record_checkpoint(&mut self, node: NodeId, byte_count: u64) {
+        self.checkpointed.add_bytes(node, byte_count);
     }
 
     pub(super) fn handle_tick(&mut self, now: Instant) {
-        self.signals.retain(|_, (expiry, ..)| now < *expiry);
-        self.recent_bytes.retain(|_, byte_count| {
-            *byte_count -= byte_count.div_ceil(RATE_TICK_COUNT.into());
-            *byte_count > 0
+        self.slow_consumers.retain(|_, consumer| {
+            let (is_signalling, count) =
+                (now < consumer.signal_expiry, consumer.recovery_tick_count);
+            consumer.recovery_tick_count = match is_signalling && consumer.is_page_server() {
+                true => (count + RECOVERY_TICKS_PER_SIGNAL).min(MAX_RECOVERY_TICK_COUNT),
+                false => count.saturating_sub(1),
+            };
+            is_signalling || consumer.recovery_tick_count > 0
         });
+        self.appended.handle_tick();
+        self.checkpointed.handle_tick();
     }
 
-    /// Returns the bytes per second for all consumers that are behind.
-    pub(super) fn compute_limit(&self) -> f64 {
-        let nodes = self.signals.keys();
-        let byte_count: u64 = nodes.filter_map(|node| self.recent_bytes.get(node)).sum();
-        RATE_SHARE * byte_count as f64 / (TICK_INTERVAL * RATE_TICK_COUNT).as_secs_f64()
+    /// Returns the bytes per second that the timelines of all slow consumers share, or all timelines with `store_rate`.
+    pub(super) fn compute_limit(&self, now: Instant) -> f64 {
+        let is_signalling = |consumer: &SlowConsumer| now < consumer.signal_expiry;
+        // What the others gain could go to the timelines of one that signals.
+        let recovery_share = match self.slow_consumers.values().any(is_signalling) {
+            true => 1.0,
+            false => RECOVERY_RATE_SHARE,
+        };
+        let compute_rate = |&node: &NodeId| {
+            self.appended.get_bytes_per_second(node)
+                * match self.slow_consumers.get(&node).is_some_and(is_signalling) {
+                    true => RATE_SHARE,
+                    false => recovery_share,
+                }
+        };
+        let min_rate = self.compute_min_limit();
+        match self.store_rate {
+            None => min_rate.max(self.slow_consumers.keys().map(compute_rate).sum()),
+            Some(rate) if self.slow_consumers.is_empty() => rate,
+            Some(rate) => rate.min(min_rate.max(self.appended.0.keys().map(compute_rate).sum())),
+        }
+    }
+
+    /// A page server that works through old log signals all the time, and leaves its writers half of what it
+    /// checkpoints. An external consumer can signal at will, so it never lowers the minimum.
+    fn compute_min_limit(&self) -> f64 {
+        let (mut tick_count, mut checkpoint_rate) = (0, 0.0);
+        for (&node, consumer) in &self.slow_consumers {
+            if !consumer.is_page_server() {
+                return MIN_BYTES_PER_SECOND;
+            }
+            tick_count = tick_count.max(consumer.recovery_tick_count);
+            checkpoint_rate += self.checkpointed.get_bytes_per_second(node);
+        }
+        let rate = MIN_BYTES_PER_SECOND / (f64::from(tick_count) / HALVING_TICK_COUNT).exp2();
+        (checkpoint_rate / 2.0).clamp(rate, MIN_BYTES_PER_SECOND)
     }
 
     pub(super) fn has_slow_consumers(&self) -> bool {
-        !self.signals.is_empty()
+        !self.slow_consumers.is_empty() || self.store_rate.is_some()
     }
 
     /// Omits the consumers of tenants other than `tenant_restriction`.
@@ -67,15 +164,10 @@ impl ConsumerRates {
         &self,
         tenant_restriction: Option<TenantId>,
     ) -> Vec<ConsumerSpec> {
-        let specs = self
-            .signals
-            .values()
-            .filter(|(_, tenant, _)| {
-                tenant
-                    .zip(tenant_restriction)
-                    .is_none_or(|(left, right)| left == right)
-            })
-            .flat_map(|(.., specs)| specs);
-        specs.copied().collect()
+        let is_visible = |consumer: &&SlowConsumer| {
+            (consumer.tenant.zip(tenant_restriction)).is_none_or(|(left, right)| left == right)
+        };
+        let consumers = self.slow_consumers.values().filter(is_visible);
+        consumers.flat_map(|it| &it.specs).copied().collect()
     }
 }

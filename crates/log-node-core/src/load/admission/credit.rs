@@ -66,6 +66,7 @@ impl SessionCredit {
                 byte_count => byte_count.max(BURST_COST),
             },
             exact_consumer_bytes,
+            is_store_slow: false,
         })
     }
 }

@@ -34,14 +34,16 @@ use crate::{SessionId, TICK_INTERVAL};
 pub(super) const SMALL_APPEND_BYTES: u64 = 16 << 10;
 /// The client work of one iteration, which takes a few milliseconds.
 const ITERATION_COST: u64 = 4 << 20;
+/// Replaces it while streams wait for reads. An iteration then takes about as many appends as it starts reads.
+const STREAM_BACKLOG_ITERATION_COST: u64 = 256 << 10;
 /// Sessions within their share may exceed a budget, but thousands of them only by this factor.
 const MAX_EXCESS_FACTOR: u64 = 2;
 /// Compaction yields the disk to commits until it has some debt, so that much is normal under load.
 const TOLERATED_DEBT: f64 = 0.5;
-/// Neither compaction nor a slow consumer stops commits.
+/// Neither compaction nor an external consumer slows commits further.
 const MIN_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
 /// The waiting sessions of slow consumers divide this into their least grants. The deficit of a larger
-/// round would be forgiven, and so exceed the rate.
+/// round would be forgiven, and so exceed the rate. Below [`MIN_BYTES_PER_SECOND`], it falls with the rate.
 const CONSUMER_ROUND_BYTES: u64 = 768 << 10;
 const MIN_CONSUMER_GRANT_BYTES: u64 = 1 << 10;
 /// Catch-up asks at once for what the disk writes in this time, which also covers a round trip. The commits
@@ -76,6 +78,8 @@ struct AppendTotals {
 #[derive(Debug, Default)]
 pub(crate) struct AdmissionController {
     pub(crate) tenants: TenantBuckets,
+    /// Whether streams have waited for the budget of their reads for long.
+    pub(crate) has_stream_backlog: bool,
     /// From 0, while compaction keeps up, to 1, where the log store blocks writes.
     compaction_debt: f64,
     batch_limit: BatchLimit,
@@ -136,11 +140,17 @@ impl AdmissionController {
         (self.is_saturated, self.has_deferred_sessions) = (false, false);
         self.budget_bytes = self.compute_budget(now, disk);
         let budget_cost = self.request_mix.to_cost(self.budget_bytes);
-        self.node_scheduler.start_round(budget_cost);
-        let rate = self.consumers.compute_limit();
+        self.node_scheduler
+            .start_round(match self.has_stream_backlog {
+                true => budget_cost.min(STREAM_BACKLOG_ITERATION_COST),
+                false => budget_cost,
+            });
+        let rate = self.consumers.compute_limit(now);
         let budget_bytes = refill_bytes(&mut self.consumer_tokens, now, rate);
         self.consumer_scheduler.start_round(budget_bytes);
-        let min_grant_bytes = (CONSUMER_ROUND_BYTES / self.consumer_waiters.len().max(1) as u64)
+        let round_bytes =
+            (CONSUMER_ROUND_BYTES as f64 * (rate / MIN_BYTES_PER_SECOND).min(1.0)) as u64;
+        let min_grant_bytes = (round_bytes / self.consumer_waiters.len().max(1) as u64)
             .clamp(MIN_CONSUMER_GRANT_BYTES, BURST_COST);
         self.consumer_waiters.retain(|&session| {
             let Some(Client {
@@ -243,7 +253,9 @@ impl AdmissionController {
     ) {
         self.totals.tenant = Some(tenant);
         self.batch_limit.record_append(now, byte_count);
-        if consumer.is_some_and(|node| self.consumers.record_append(node, byte_count)) {
+        if consumer.is_some_and(|node| self.consumers.record_append(node, byte_count))
+            || self.consumers.store_rate.is_some()
+        {
             self.totals.slow_consumer_bytes += byte_count;
         }
     }
@@ -292,6 +304,17 @@ impl AdmissionController {
         self.batch_limit.record_write(byte_count, delay);
     }
 
+    /// Limits all appends to `bytes_per_second`, like those of a slow consumer. Writers send on the credit of a
+    /// quorum, so a node whose peers upload faster slows nobody, and does not fall behind.
+    pub(crate) fn set_store_rate(&mut self, bytes_per_second: Option<f64>) {
+        self.consumers.store_rate = bytes_per_second;
+    }
+
+    /// Records that the consumer `node` has made `byte_count` more bytes of a timeline durable.
+    pub(crate) fn record_checkpoint(&mut self, node: NodeId, byte_count: u64) {
+        self.consumers.record_checkpoint(node, byte_count);
+    }
+
     /// Notes that the consumer `node`, which timelines name as one of `specs`, is behind its input.
     pub(crate) fn record_consumer_backlog(
         &mut self,
@@ -334,6 +357,7 @@ impl AdmissionController {
                 && let Some(mut credit) = state.poll_credit(now)
             {
                 if state.is_consumer_limited {
+                    credit.is_store_slow = self.consumers.store_rate.is_some();
                     credit.slow_consumers =
                         self.consumers.list_slow_consumers(state.tenant_restriction);
                 }
@@ -346,6 +370,7 @@ impl AdmissionController {
     fn compute_budget(&mut self, now: Instant, disk: &DiskQueue) -> u64 {
         let rate_share = (1.0 - self.compaction_debt) / (1.0 - TOLERATED_DEBT);
         let rate = self.batch_limit.bytes_per_second * rate_share.powi(2);
+        let rate = rate.max(MIN_BYTES_PER_SECOND);
         self.batch_limit
             .compute_free_bytes(now, disk)
             .min(refill_bytes(&mut self.compaction_tokens, now, rate))
@@ -353,8 +378,7 @@ impl AdmissionController {
 }
 
 /// What was in flight when a limit began delays later appends by at most three ticks.
-fn refill_bytes(tokens: &mut TokenBucket, now: Instant, bytes_per_second: f64) -> u64 {
-    let rate = bytes_per_second.max(MIN_BYTES_PER_SECOND);
+fn refill_bytes(tokens: &mut TokenBucket, now: Instant, rate: f64) -> u64 {
     tokens.limit_deficit(4.0 * rate * TICK_INTERVAL.as_secs_f64());
     tokens.refill_tokens(now, rate, TICK_INTERVAL) as u64
 }

@@ -19,7 +19,7 @@ convert_structs! {
     Exclusion => v1::LogExclusion { node, generation, partner }
     UploadLimit => log_response::UploadLimit { backlog_bytes, upload_millis }
     Flushed => log_response::Flushed { term, flush_lsn, membership_version }
-    AppendCredit => log_response::Credit { limit_cost, wait_millis, slow_consumers, consumer_bytes, exact_consumer_bytes }
+    AppendCredit => log_response::Credit { limit_cost, wait_millis, slow_consumers, consumer_bytes, exact_consumer_bytes, is_store_slow }
     Reserved => log_response::Reserved { term, end_lsn, is_limited }
     StreamData => log_response::Data { epoch, term, lsn, commit_lsn, data }
     ReadReply => log_response::Read { request_id, commit_lsn, data }
