@@ -11,3 +11,5 @@ One machine holds neither 20 million timelines nor 135 nodes with processors and
 3. What does the loss add to the stall at a third of the load?
 
 One share runs first, on nine machines. It tests the scripts, and shows whether the slice's [calm commit p99 of seconds](cost-of-0.7.0-fixes.md) also occurs when each node has its own disk.
+
+After the first changes, a third of the region asks whether catch-up now finishes when each node has twenty peers and four cores of its own.
