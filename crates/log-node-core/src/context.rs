@@ -127,7 +127,7 @@ impl Context {
             parked_streams: ParkedStreams::default(),
             store: StoreHealth::default(),
             reads: ReadQueue::default(),
-            fetches: FetchQueue::new(identity.node, settings.transfer_bytes),
+            fetches: FetchQueue::new(settings.transfer_bytes),
             probe_budget: TokenBucket::default(),
             uploads: UploadQueue::new(settings.transfer_bytes, settings.max_upload_count),
             comparisons: TransferQueue::new(MAX_COMPARISON_COUNT, 0),

@@ -427,7 +427,7 @@ impl LogNode {
                     replica.admit_fetch(context, Priority::Urgent)
                 });
             }
-            while let Some(timeline) = self.context.fetches.pop_deferred() {
+            while let Some(timeline) = self.context.fetches.pop_deferred(self.context.now) {
                 self.update_replica(timeline, |replica, context| {
                     replica.admit_fetch(context, Priority::Deferred)
                 });

@@ -409,6 +409,7 @@ impl Samples {
             ReplyBody::Fetched(Box::new(Fetched {
                 state,
                 lsn,
+                pause_micros: request_id as u32,
                 data: data.clone(),
             })),
             ReplyBody::Lease(LeaseReply {

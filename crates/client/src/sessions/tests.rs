@@ -50,6 +50,7 @@ fn get_time(seconds: u64) -> walbroker_core::Instant {
 
 fn build_fetch_reply(byte_count: usize) -> Response {
     let fetched = Fetched {
+        pause_micros: 0,
         state: Default::default(),
         lsn: Default::default(),
         data: vec![0; byte_count].into(),

@@ -1,8 +1,8 @@
 //! The rate of work that nobody waits for. See `journal/slack.md`.
 //!
 //! The capacity of a disk, of the processors or of the store is unknown and shared, so the limiter
-//! measures what the work costs the foreground. The rate rises while the foreground's delay is near
-//! the one without that work, and otherwise falls in proportion to the excess.
+//! measures what the work costs the foreground. The rate settles where the foreground's delay is 1.5
+//! times the one without that work. Both are geometric means, so that noise raises them alike.
 
 use std::time::Duration;
 
@@ -14,13 +14,16 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// The foreground's delay may be this multiple of its baseline, plus the margin.
 const TOLERATED_FACTOR: f64 = 1.5;
 const TOLERATED_MARGIN: Duration = Duration::from_millis(2);
-/// The baseline is the mean of about this many periods. It grows by under 1% in each.
+/// The baseline is the mean of about this many periods.
 const BASELINE_PERIOD_COUNT: u32 = 100;
-/// The bounds on the change of the rate in one period.
-const MIN_RATE_FACTOR: f64 = 0.25;
-const MAX_RATE_FACTOR: f64 = 1.15;
+/// In each period, the rate is multiplied by this power of the tolerated delay over the measured one.
+const RATE_EXPONENT: f64 = 0.3;
+const MIN_RATE_FACTOR: f64 = 0.5;
+const MAX_RATE_FACTOR: f64 = 1.5;
 /// Applies to a period without foreground work.
 const IDLE_RATE_FACTOR: f64 = 2.0;
+/// There is no limit once the foreground has been idle for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The rate is at most this multiple of the recent use, because no delay has shown that more is harmless.
 const MAX_UNUSED_FACTOR: f64 = 2.0;
 /// The weight of the last period in the recent use.
@@ -47,9 +50,10 @@ pub struct SlackLimiter {
     /// From the last call of [`Self::charge_work`].
     min_rate: f64,
     used_rate: f64,
-    /// The foreground's delay in seconds, over the periods with a rate near `min_rate`.
-    baseline_delay: f64,
+    /// The mean logarithm of the foreground's delay in seconds, over the periods with a rate near `min_rate`.
+    log_baseline: f64,
     baseline_count: u32,
+    idle_time: Instant,
     period: Period,
     tokens: TokenBucket,
 }
@@ -58,6 +62,7 @@ impl SlackLimiter {
     /// Records a foreground operation that has taken `delay`, or is still running after it.
     pub fn record_delay(&mut self, now: Instant, delay: Duration) {
         self.finish_period(now);
+        self.idle_time = now + IDLE_TIMEOUT;
         self.period.delay_sum += delay.as_secs_f64();
         self.period.squared_delay_sum += delay.as_secs_f64().powi(2);
     }
@@ -66,6 +71,7 @@ impl SlackLimiter {
     /// become the baseline.
     pub fn record_overload(&mut self, now: Instant) {
         self.finish_period(now);
+        self.idle_time = now + IDLE_TIMEOUT;
         self.period.is_overloaded = true;
     }
 
@@ -77,6 +83,9 @@ impl SlackLimiter {
         self.min_rate = min_rate;
         self.finish_period(now);
         self.period.cost += cost;
+        if now >= self.idle_time {
+            return Duration::ZERO;
+        }
         let rate = self.rate.max(min_rate);
         let balance = self.tokens.refill_tokens(now, rate, BURST_DURATION) - cost;
         self.tokens.take_tokens(cost);
@@ -109,19 +118,14 @@ impl SlackLimiter {
 
     /// Returns the factor for the rate after a period with `delay`, and updates the baseline.
     fn compare_delay(&mut self, delay: f64) -> f64 {
-        let tolerated_delay =
-            self.baseline_delay * TOLERATED_FACTOR + TOLERATED_MARGIN.as_secs_f64();
         // The range above `min_rate` lets the baseline rise until the rate can leave it.
-        if self.rate <= 2.0 * self.min_rate {
-            // The queue that the work has left behind must not become the baseline.
-            let sample = match self.baseline_count {
-                BASELINE_PERIOD_COUNT => delay.min(tolerated_delay),
-                _ => delay,
-            };
+        if self.rate <= 2.0 * self.min_rate || self.baseline_count == 0 {
             self.baseline_count = BASELINE_PERIOD_COUNT.min(self.baseline_count + 1);
-            self.baseline_delay += (sample - self.baseline_delay) / f64::from(self.baseline_count);
+            self.log_baseline += (delay.ln() - self.log_baseline) / f64::from(self.baseline_count);
         }
-        (tolerated_delay / delay).clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR)
+        let tolerated_delay =
+            self.log_baseline.exp() * TOLERATED_FACTOR + TOLERATED_MARGIN.as_secs_f64();
+        ((tolerated_delay / delay).powf(RATE_EXPONENT)).clamp(MIN_RATE_FACTOR, MAX_RATE_FACTOR)
     }
 }
 
@@ -139,13 +143,15 @@ mod tests {
         now: Instant,
         resume_time: Instant,
         queued_seconds: f64,
+        /// Adds 40 ms to the delays in a third of the periods.
+        has_pauses: bool,
     }
 
     impl Device {
         /// Returns the background's share of the device, and the foreground's longest delay in seconds.
         fn run_load(&mut self, seconds: u32, load: f64, has_background: bool) -> (f64, f64) {
             let (step, mut work_seconds, mut max_delay) = (STEP.as_secs_f64(), 0.0, 0f64);
-            for _ in 0..seconds * 1000 {
+            for index in 0..seconds * 1000 {
                 self.now = self.now + STEP;
                 self.queued_seconds = (self.queued_seconds - step).max(0.0) + load * step;
                 while has_background && self.now >= self.resume_time && self.queued_seconds < 1.0 {
@@ -155,7 +161,8 @@ mod tests {
                     work_seconds += step;
                 }
                 if load > 0.0 {
-                    let delay = self.queued_seconds + 4.0 * step;
+                    let is_paused = self.has_pauses && index / 50 % 3 == 0;
+                    let delay = self.queued_seconds + if is_paused { 44.0 } else { 4.0 } * step;
                     max_delay = max_delay.max(delay);
                     (self.limiter).record_delay(self.now, Duration::from_secs_f64(delay));
                 }
@@ -193,6 +200,17 @@ mod tests {
             }
         }
         assert!((5900.0..6100.0).contains(&total_cost), "{total_cost}");
+    }
+
+    #[test]
+    fn pauses_of_the_host_do_not_stop_the_background() {
+        let mut device = Device {
+            has_pauses: true,
+            ..Device::default()
+        };
+        device.run_load(10, 0.3, false);
+        let (share, _) = device.run_load(30, 0.3, true);
+        assert!(share > 0.4, "{share}");
     }
 
     #[test]

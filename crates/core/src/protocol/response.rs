@@ -241,6 +241,8 @@ pub struct Fetched {
     pub state: ReplicaState,
     pub lsn: Lsn,
     pub data: Bytes,
+    /// For how long the donor has no slack for fetches that nothing waits for.
+    pub pause_micros: u32,
 }
 
 /// The answer to a [`super::LeaseRequest`]. With `request_id` 0, it only announces a stored segment.

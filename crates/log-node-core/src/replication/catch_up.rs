@@ -9,6 +9,7 @@ use walbroker_core::protocol::{Fetch, RequestBody};
 use walbroker_core::timeouts::RECOVERY_ELECTION_TIMEOUT;
 use walbroker_core::{Instant, Lsn, Membership, NodeId, Term, TimelineId};
 
+use super::fetches::FETCH_SLACK_BYTES;
 use super::offloaded_prefix::OffloadedPrefixes;
 use crate::SessionId;
 use crate::context::Context;
@@ -25,25 +26,45 @@ const ALARM_ANSWER_COUNT: u8 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Priority {
     Urgent,
-    /// Behind the fetches that something waits for.
+    /// Behind the fetches that something waits for, and within a donor's slack.
     Deferred,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
     Waiting { until: Instant },
-    Queued(Priority),
+    Queued,
+    Deferred,
     Fetching { donor: NodeId, deadline: Instant },
 }
 
 /// Whom the next fetch asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum DonorChoice {
-    /// The peer with the fewest pending bytes. A slow peer would otherwise occupy the node's window.
+    /// The peer with slack and the fewest pending bytes. A slow peer would otherwise occupy the node's window.
     LeastLoaded,
-    /// Once a donor has failed or has no more bytes: each peer in turn, for as long as it helps.
+    /// Once a donor has brought nothing: each peer in turn, for as long as it helps.
     InTurn,
     Preferred(NodeId),
+}
+
+/// An LSN that the peers should reach without this replica, and since when.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ExpectedLsn {
+    target: Option<(Lsn, Instant)>,
+}
+
+impl ExpectedLsn {
+    /// Expects `next_lsn` from now on, if `reached_lsn` covers the previous expectation.
+    pub(super) fn update_target(&mut self, now: Instant, reached_lsn: Lsn, next_lsn: Lsn) {
+        if self.target.is_none_or(|(lsn, _)| lsn <= reached_lsn) {
+            self.target = (reached_lsn < next_lsn).then_some((next_lsn, now));
+        }
+    }
+
+    pub(super) fn is_overdue(self, now: Instant, timeout: Duration) -> bool {
+        self.target.is_some_and(|(_, time)| now - time >= timeout)
+    }
 }
 
 #[derive(Debug)]
@@ -69,6 +90,8 @@ pub(crate) struct CatchUp {
     pub(crate) refused_writer: Option<(SessionId, Term)>,
     /// The time of the last request for a backfill, and the end of the log then.
     last_backfill: Option<(Instant, Lsn)>,
+    pub(super) expected_commit: ExpectedLsn,
+    pub(super) expected_upload: ExpectedLsn,
 }
 
 impl CatchUp {
@@ -88,6 +111,8 @@ impl CatchUp {
             is_requested: false,
             refused_writer: None,
             last_backfill: None,
+            expected_commit: ExpectedLsn::default(),
+            expected_upload: ExpectedLsn::default(),
         }
     }
 
@@ -113,11 +138,15 @@ impl CatchUp {
     }
 
     pub(super) fn is_deferred(&self) -> bool {
-        self.step == Step::Queued(Priority::Deferred)
+        self.step == Step::Deferred
     }
 
     pub(super) fn is_retry_due(&self, now: Instant) -> bool {
         matches!(self.step, Step::Waiting { until } if now >= until)
+    }
+
+    pub(super) fn is_fetching(&self) -> bool {
+        matches!(self.step, Step::Fetching { .. })
     }
 
     pub(super) fn is_fetching_from(&self, peer: NodeId) -> bool {
@@ -152,7 +181,7 @@ impl CatchUp {
     /// Queues an urgent fetch, unless one is queued or in flight.
     pub(super) fn queue_fetch(&mut self, context: &mut Context) {
         if matches!(self.step, Step::Waiting { .. }) || self.is_deferred() {
-            self.step = Step::Queued(Priority::Urgent);
+            self.step = Step::Queued;
             context
                 .fetches
                 .push_urgent(self.timeline, self.is_requested);
@@ -162,7 +191,12 @@ impl CatchUp {
     /// [`Self::select_donor`] ignores the entry that remains in the other queue.
     pub(super) fn prioritize_fetches(&mut self, context: &mut Context) {
         let was_requested = std::mem::replace(&mut self.is_requested, true);
-        if !was_requested && self.step == Step::Queued(Priority::Urgent) {
+        context
+            .fetches
+            .deferred
+            .bulk_timelines
+            .remove(&self.timeline);
+        if !was_requested && self.step == Step::Queued {
             context.fetches.push_urgent(self.timeline, true);
         }
     }
@@ -172,9 +206,32 @@ impl CatchUp {
         self.step = Step::Waiting { until: now };
     }
 
-    pub(super) fn defer_fetch(&mut self, context: &mut Context, donor: NodeId) {
-        self.step = Step::Queued(Priority::Deferred);
-        context.fetches.push_deferred(donor, self.timeline);
+    /// Queues the fetch for `donor`, and for the other `peers` if any of them will do.
+    pub(super) fn defer_fetch(
+        &mut self,
+        context: &mut Context,
+        (donor, peers): (NodeId, &[NodeId]),
+        is_verified: bool,
+        has_advanced: bool,
+    ) {
+        self.step = Step::Deferred;
+        if !self.has_missed() {
+            self.donor_choice = DonorChoice::LeastLoaded;
+        }
+        let (fetches, is_first_choice) = (
+            &mut context.fetches.deferred,
+            self.donor_choice == DonorChoice::LeastLoaded,
+        );
+        let is_continuing = has_advanced || self.miss_count == 1;
+        for &peer in peers
+            .iter()
+            .filter(|&&peer| is_first_choice || peer == donor)
+        {
+            fetches.push_fetch(peer, self.timeline, is_continuing);
+        }
+        if !is_verified && !self.is_requested {
+            fetches.bulk_timelines.insert(self.timeline);
+        }
     }
 
     /// Selects among the reachable `peers`. Returns `None` if the fetch has left the queue of
@@ -185,16 +242,22 @@ impl CatchUp {
         priority: Priority,
         peers: &[NodeId],
     ) -> Option<NodeId> {
-        if self.step != Step::Queued(priority) {
-            return None;
-        }
+        let ready_donor = match (self.step, priority) {
+            (Step::Queued, Priority::Urgent) => None,
+            (Step::Deferred, Priority::Deferred) => context.fetches.deferred.current_donor,
+            _ => return None,
+        };
         if peers.is_empty() {
             self.step = Step::Waiting { until: context.now };
             return None;
         }
         let get_peer = |cursor: usize| peers[cursor % peers.len()];
         let compute_rank = |peer| match self.donor_choice {
-            DonorChoice::LeastLoaded => context.fetches.get_pending_bytes(peer),
+            DonorChoice::LeastLoaded => match ready_donor {
+                Some(donor) => u64::from(peer != donor),
+                None if context.fetches.deferred.lacks_slack(context.now, peer) => u64::MAX,
+                None => context.fetches.get_pending_bytes(peer),
+            },
             DonorChoice::InTurn => 0,
             DonorChoice::Preferred(preferred) => u64::from(peer != preferred),
         };
@@ -207,7 +270,8 @@ impl CatchUp {
     /// Sends the queued fetch.
     pub(crate) fn start_fetch(&mut self, context: &mut Context, donor: NodeId, fetch: Fetch) {
         if self.is_deferred() {
-            context.fetches.start_deferred(self.timeline);
+            let lag_bytes = u64::from(fetch.max_bytes).saturating_sub(FETCH_SLACK_BYTES);
+            (context.fetches.deferred).start_fetch(context.now, donor, self.timeline, lag_bytes);
         } else {
             context
                 .fetches
@@ -236,14 +300,13 @@ impl CatchUp {
         self.donor_end_lsn = end_lsn;
     }
 
-    /// Ends the attempt of a replica that still needs a fetch, and whose log ends at `end_lsn`.
+    /// Ends the attempt of a replica that still needs a fetch.
     /// Returns whether the next one is queued at once. With `needs_other_answers` it asks the next
     /// peer even after progress, because the end of a busy donor's log is never reached.
     pub(crate) fn schedule_retry(
         &mut self,
         context: &mut Context,
         has_advanced: bool,
-        end_lsn: Lsn,
         needs_other_answers: bool,
     ) -> bool {
         context.fetches.finish_fetch(self.timeline);
@@ -252,7 +315,7 @@ impl CatchUp {
         } else {
             self.miss_count.saturating_add(1)
         };
-        if !has_advanced || needs_other_answers || end_lsn >= self.donor_end_lsn {
+        if !has_advanced || needs_other_answers {
             self.donor_choice = DonorChoice::InTurn;
             self.donor_cursor += 1;
         } else if self.is_fetch_slow(context.now) {
@@ -266,7 +329,11 @@ impl CatchUp {
         self.step = Step::Waiting {
             until: context.now + delay,
         };
-        if delay.is_zero() {
+        if has_advanced && !needs_other_answers {
+            // Behind all others, the next fetch would find a new gap, and no replica would ever catch up.
+            self.step = Step::Queued;
+            context.fetches.push_continuing(self.timeline);
+        } else if delay.is_zero() {
             self.queue_fetch(context);
         }
         delay.is_zero()

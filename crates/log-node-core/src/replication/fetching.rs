@@ -1,5 +1,7 @@
 //! Fetching from peers, for a replica that is behind, unverified or unable to prove its tail committed.
 
+use std::time::Duration;
+
 use walbroker_core::protocol::{
     Alarm, Fetch, Fetched, MAX_CHUNK_BYTES, Refusal, Refused, ReplicaState, RequestTag,
 };
@@ -10,11 +12,12 @@ use super::catch_up::{CatchUp, Priority};
 use super::fetches::FETCH_SLACK_BYTES;
 use super::state_transfer::skip_absent_member;
 use crate::context::Context;
+use crate::load::admission::slack::FetchRole;
 use crate::replica::Replica;
 use crate::{Event, SessionId};
 
-/// A timeline with a larger lag is busy, and its gap would fill memory while its fetch waited.
-const MAX_DEFERRED_LAG_BYTES: u64 = 64 << 10;
+/// A commit that the peers have not reached in this time may need this replica.
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Replica {
     pub(crate) fn maintain_catch_up(&mut self, context: &mut Context) {
@@ -22,6 +25,7 @@ impl Replica {
             return self.stop_catch_up(context);
         }
         self.request_backfill(context);
+        self.update_expected_lsns(context);
         match &self.catch_up {
             Some(catch_up) if catch_up.has_fetch_failed(context) => self.fail_attempt(context),
             Some(catch_up) if catch_up.is_deferred() && self.is_deferrable(context) => {}
@@ -59,38 +63,78 @@ impl Replica {
         else {
             return;
         };
-        let (is_deferrable, fetch) = (
-            self.is_deferrable(context),
-            self.build_fetch(context, donor),
-        );
-        let must_yield = context.admission.is_overloaded(context.now) && self.is_unneeded(context);
-        if let Some(catch_up) = &mut self.catch_up {
-            match (priority, is_deferrable) {
-                _ if must_yield => catch_up.postpone_fetch(context.now),
-                (Priority::Urgent, true) => catch_up.defer_fetch(context, donor),
-                (Priority::Deferred, false) => catch_up.queue_fetch(context),
-                _ => catch_up.start_fetch(context, donor, fetch),
+        let (is_deferrable, is_verified) = (self.is_deferrable(context), self.is_verified());
+        let must_yield =
+            context.admission.is_overloaded(context.now) && is_deferrable && self.is_omitted();
+        let has_advanced = self.has_just_advanced(context);
+        let mut fetch = self.build_fetch(context, donor);
+        let Some(catch_up) = &mut self.catch_up else {
+            return;
+        };
+        match (priority, is_deferrable) {
+            _ if must_yield => catch_up.postpone_fetch(context.now),
+            (Priority::Urgent, false) => catch_up.start_fetch(context, donor, fetch),
+            (Priority::Deferred, false) => catch_up.queue_fetch(context),
+            (Priority::Deferred, true) if context.fetches.deferred.current_donor == Some(donor) => {
+                let window_bytes = context.fetches.deferred.get_window_bytes(donor);
+                fetch.max_bytes =
+                    (window_bytes + FETCH_SLACK_BYTES).min(fetch.max_bytes.into()) as u32;
+                catch_up.start_fetch(context, donor, fetch)
             }
+            _ => catch_up.defer_fetch(context, (donor, &peers), is_verified, has_advanced),
         }
     }
 
-    /// Nothing waits for a lagging replica while both peers serve. A rack that returns has 100,000
-    /// of these, whose fetches would take the processors from commits.
+    /// Nothing waits for a replica that is unverified or lacks committed bytes, while two peers commit and
+    /// upload without it. A zone that returns has millions of these.
     fn is_deferrable(&self, context: &Context) -> bool {
-        self.get_lag_bytes() < MAX_DEFERRED_LAG_BYTES && self.is_third_copy(context)
+        let is_behind = match &self.reconciliation {
+            Some(reconciliation) => reconciliation.has_enough_answers(),
+            None => self.acceptor.end_lsn < self.get_announced_commit_lsn(),
+        };
+        let is_awaited = self.catch_up.as_ref().is_some_and(|catch_up| {
+            (catch_up.expected_commit).is_overdue(context.now, COMMIT_TIMEOUT)
+                || (catch_up.expected_upload)
+                    .is_overdue(context.now, context.settings.upload_stall_timeout)
+        });
+        is_behind && !is_awaited && !self.uploader.has_backlog() && self.has_serving_peers(context)
+    }
+
+    /// Returns whether the unverified replica collects its peers' states before it copies any byte. That
+    /// is cheap, and never deferred: afterwards it can do without either peer.
+    fn needs_states_first(&self, context: &Context) -> bool {
+        (self.reconciliation.as_ref()).is_some_and(|state| !state.has_enough_answers())
+            && self.has_serving_peers(context)
+    }
+
+    fn has_serving_peers(&self, context: &Context) -> bool {
+        let is_serving = |&peer: &NodeId| !context.peers.get_details(peer).is_draining;
+        self.iter_donors(context).filter(is_serving).count() >= 2
+            && !(self.reconciliation.as_ref()).is_some_and(|state| state.has_unverified_answer())
+    }
+
+    /// Returns whether the end of the log is in memory. The peers then probably have the next bytes there too.
+    pub(super) fn has_just_advanced(&self, context: &Context) -> bool {
+        (self.log).is_cached(context, Lsn(self.acceptor.end_lsn.0.saturating_sub(1)))
+    }
+
+    fn update_expected_lsns(&mut self, context: &Context) {
+        let (commit_lsn, announced_lsn) =
+            (self.get_announced_commit_lsn(), self.get_announced_lsn());
+        let complete_lsn = self.spec.segment_size.round_down(commit_lsn);
+        if let Some(catch_up) = &mut self.catch_up {
+            (catch_up.expected_commit).update_target(context.now, commit_lsn, announced_lsn);
+            (catch_up.expected_upload).update_target(
+                context.now,
+                self.uploader.get_uploaded_lsn(),
+                complete_lsn,
+            );
+        }
     }
 
     /// Returns whether no writer sends to the lagging replica, so that it can wait out an overload.
-    fn is_unneeded(&self, context: &Context) -> bool {
-        self.get_announced_lsn() <= self.acceptor.end_lsn && self.is_third_copy(context)
-    }
-
-    /// Returns whether the replica lacks committed bytes, and both peers serve.
-    fn is_third_copy(&self, context: &Context) -> bool {
-        self.is_verified()
-            && !self.uploader.has_backlog()
-            && self.acceptor.end_lsn < self.get_announced_commit_lsn()
-            && self.iter_donors(context).count() >= 2
+    fn is_omitted(&self) -> bool {
+        self.is_verified() && self.get_announced_lsn() <= self.acceptor.end_lsn
     }
 
     fn get_lag_bytes(&self) -> u64 {
@@ -125,7 +169,11 @@ impl Replica {
             .as_ref()
             .and_then(|catch_up| catch_up.offloaded_prefixes.as_ref());
         let has_failed = prefixes.is_some_and(|prefixes| prefixes.needs_state(donor));
-        let available_bytes = if needs_state_alone || has_failed || self.is_copy_paused(context) {
+        let available_bytes = if needs_state_alone
+            || has_failed
+            || self.needs_states_first(context)
+            || self.is_copy_paused(context)
+        {
             0
         } else {
             self.get_available_bytes(context)
@@ -157,7 +205,20 @@ impl Replica {
         if !self.spec.membership.contains(donor) {
             return;
         }
-        let Fetched { state, lsn, data } = fetched;
+        let Fetched {
+            state,
+            lsn,
+            data,
+            pause_micros,
+        } = fetched;
+        let own_pause =
+            (context.admission.slack).charge_fetch(context.now, FetchRole::Receiver, data.len());
+        let pause = own_pause.max(Duration::from_micros(pause_micros.into()));
+        (context.fetches.deferred).record_answer(context.now, donor, self.spec.id, pause);
+        let has_answer = |replica: &Self| {
+            (replica.reconciliation.as_ref()).is_some_and(|state| state.has_answer(donor))
+        };
+        let lacked_answer = self.needs_states_first(context) && !has_answer(self);
         let before = (self.log.get_version(), self.acceptor.end_lsn);
         context.needs_catalog |= state.membership_version > self.spec.membership.version;
         self.peer_promised_term = self.peer_promised_term.max(state.promise.term);
@@ -195,9 +256,10 @@ impl Replica {
         self.advance_state_transfer(context, donor, &state);
         self.detect_log_loss(context, donor, &state);
         self.serve_committed(context);
+        let is_useful = has_advanced || (lacked_answer && has_answer(self));
         if let Some(catch_up) = self.get_fetch_from(donor) {
             catch_up.record_donor_end(state.progress.flush_lsn);
-            self.finish_attempt(context, has_advanced);
+            self.finish_attempt(context, is_useful);
             if self.needs_log_synchronization(context) && !is_contradicted {
                 self.start_due_tail_recovery(context, &state);
             }
@@ -440,11 +502,10 @@ impl Replica {
             Some(reconciliation) => !reconciliation.has_enough_answers(),
             None => self.find_due_state_transfer(context).is_some(),
         };
-        let end_lsn = self.acceptor.end_lsn;
         if !self.needs_catch_up(context) {
             self.stop_catch_up(context);
         } else if let Some(catch_up) = &mut self.catch_up
-            && !catch_up.schedule_retry(context, has_advanced, end_lsn, needs_other_answers)
+            && !catch_up.schedule_retry(context, has_advanced, needs_other_answers)
         {
             self.report_gap(context);
         }

@@ -298,14 +298,18 @@ impl Replica {
 
     fn buffer_append(&mut self, context: &mut Context, lsn: Lsn, commit_lsn: Lsn, data: Bytes) {
         let is_new = self.gap.is_none();
+        // A busy replica closes its gap only with this buffer, so those that wait for a fetch leave it half.
+        let is_active = (self.catch_up.as_ref()).is_some_and(|catch_up| catch_up.is_fetching())
+            || self.has_just_advanced(context);
+        let limit_bytes = context.settings.transfer_bytes / if is_active { 1 } else { 2 };
         let gap = self.gap.get_or_insert_default();
         gap.term = self.acceptor.history.get_term();
         gap.end_lsn = gap.end_lsn.max(lsn + data.len() as u64);
         gap.commit_lsn = gap.commit_lsn.max(commit_lsn);
         let (usage, tenant) = (&mut context.gap_bytes, self.spec.tenant);
         usage.release_units(tenant, gap.chunks.get_byte_count());
-        let max_bytes = usage.get_available_units(tenant, context.settings.transfer_bytes);
-        if !data.is_empty() {
+        let max_bytes = usage.get_available_units(tenant, limit_bytes);
+        if (1..=max_bytes).contains(&(data.len() as u64)) {
             // A slice would keep its whole receive buffer in memory for as long as the gap lasts.
             gap.chunks.push_chunk(lsn, Bytes::copy_from_slice(&data));
         }

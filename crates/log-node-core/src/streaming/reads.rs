@@ -11,6 +11,7 @@ use walbroker_core::protocol::{
 
 use super::read_queue::{PendingRead, ReadPurpose};
 use crate::context::Context;
+use crate::load::admission::slack::FetchRole;
 use crate::replica::Replica;
 use crate::{Action, ReadPlan, SessionId, TaskId};
 
@@ -282,12 +283,18 @@ impl Replica {
                 // A peer with a lost disk must not become verified below the writer's claim, which
                 // may be the only trace of a commit. A later term discards a false claim.
                 let witnessed_lsn = self.get_announced_commit_lsn();
+                let pause = (context.admission.slack).charge_fetch(
+                    context.now,
+                    FetchRole::Donor,
+                    data.len(),
+                );
                 self.send_state(context, read.session, |mut state| {
                     state.witnessed_lsn = witnessed_lsn;
                     ReplyBody::Fetched(Box::new(Fetched {
                         state: *state,
                         lsn: read.range.start,
                         data,
+                        pause_micros: pause.as_micros() as u32,
                     }))
                 });
             }

@@ -103,7 +103,16 @@ fn segment_that_is_truncated_during_its_comparison_is_compared_again() {
         (progress.flush_lsn, progress.commit_lsn) = (end_lsn, shared_lsn + byte_count);
         let (lsn, data) = (shared_lsn, vec![0; byte_count as usize].into());
         node.update_replica(timeline, |replica, context| {
-            replica.handle_fetched(context, NODES[1], Fetched { state, lsn, data })
+            replica.handle_fetched(
+                context,
+                NODES[1],
+                Fetched {
+                    state,
+                    lsn,
+                    data,
+                    pause_micros: 0,
+                },
+            )
         });
     };
     // Only a repair lets a replica give up committed bytes.

@@ -25,7 +25,7 @@ fn catch_up_changes_its_donor_only_after_a_slow_fetch() {
         };
         catch_up.start_fetch(context, donor, fetch);
         context.now = context.now + Duration::from_millis(fetch_millis);
-        assert!(catch_up.schedule_retry(context, true, Lsn(1 << 20), false));
+        assert!(catch_up.schedule_retry(context, true, false));
         donor
     });
     assert_eq!(donors, [peers[0], peers[0], peers[1], peers[1]]);

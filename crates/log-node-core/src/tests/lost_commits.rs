@@ -19,7 +19,12 @@ fn replica_keeps_committed_bytes_that_a_later_term_lacks() {
     (progress.term, progress.flush_lsn, progress.commit_lsn) = (Term(2), Lsn(40), Lsn(40));
     let offer_shorter_log = |cluster: &mut Cluster| {
         let (state, lsn, data) = (state.clone(), Lsn(40), Default::default());
-        let body = ReplyBody::Fetched(Box::new(Fetched { state, lsn, data }));
+        let body = ReplyBody::Fetched(Box::new(Fetched {
+            state,
+            lsn,
+            data,
+            pause_micros: 0,
+        }));
         let responses = vec![Response::Reply {
             timeline: TIMELINE,
             body,

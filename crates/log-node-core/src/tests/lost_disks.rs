@@ -27,6 +27,7 @@ fn deliver_unverified_answers(cluster: &mut Cluster, timeline: TimelineId) {
     let membership = cluster.catalog.get_timeline(timeline).unwrap().membership;
     for peer in membership.iter_peers(NODES[0]) {
         let fetched = Fetched {
+            pause_micros: 0,
             state: ReplicaState {
                 membership_version: membership.version,
                 ..ReplicaState::default()

@@ -137,7 +137,7 @@ generate_structs! {
     }
     Exclusion { node, generation, partner }
     Flushed { membership_version, term, flush_lsn }
-    Fetched { state, lsn, data }
+    Fetched { state, lsn, data, pause_micros }
     LeaseReply { request_id, is_granted, promise, uploaded_lsn, stored_segments }
     Refused { tag, refusal }
     Incarnation { generation, boot_count }

@@ -9,6 +9,7 @@ mod consumers;
 mod credit;
 mod request_mix;
 mod scheduler;
+pub(crate) mod slack;
 mod tenant_limits;
 
 use std::time::Duration;
@@ -24,6 +25,7 @@ use self::consumers::ConsumerRates;
 use self::credit::{Deferral, MAX_WINDOW_COST, SessionCredit, WAIT_DURATION};
 use self::request_mix::RequestMix;
 use self::scheduler::{BURST_COST, ReadScheduler};
+use self::slack::NodeSlack;
 use self::tenant_limits::TenantBuckets;
 pub use self::tenant_limits::TenantLimits;
 use crate::disk_queue::DiskQueue;
@@ -80,6 +82,7 @@ pub(crate) struct AdmissionController {
     pub(crate) tenants: TenantBuckets,
     /// Whether streams have waited for the budget of their reads for long.
     pub(crate) has_stream_backlog: bool,
+    pub(crate) slack: NodeSlack,
     /// From 0, while compaction keeps up, to 1, where the log store blocks writes.
     compaction_debt: f64,
     batch_limit: BatchLimit,
@@ -270,6 +273,7 @@ impl AdmissionController {
         if counts.election_count >= MIN_BURST_ELECTION_COUNT {
             self.return_end_time = now + RETURN_DURATION;
         }
+        self.slack.record_appends(now, counts.byte_count);
         let totals = std::mem::take(&mut self.totals);
         let client = self.clients.entry(session).or_default();
         client.tenant = totals.tenant.unwrap_or(client.tenant);
@@ -301,6 +305,7 @@ impl AdmissionController {
 
     pub(crate) fn record_write(&mut self, byte_count: u64, delay: Duration, compaction_debt: f32) {
         self.compaction_debt = compaction_debt.into();
+        self.slack.record_write(delay);
         self.batch_limit.record_write(byte_count, delay);
     }
 
@@ -327,6 +332,7 @@ impl AdmissionController {
     }
 
     pub(crate) fn handle_tick(&mut self, now: Instant) {
+        self.slack.handle_tick(now, self.is_saturated);
         self.consumers.handle_tick(now);
         self.changed_sessions.sort_unstable();
         self.changed_sessions.dedup();

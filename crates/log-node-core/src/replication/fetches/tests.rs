@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use walbroker_catalog::testing::build_catalog;
 use walbroker_core::links::{LinkCommand, LinkEvent};
@@ -8,13 +9,14 @@ use walbroker_core::protocol::{
 };
 use walbroker_core::{Generation, Instant, Lsn, Term, TermHistory};
 
+use super::deferred::MIN_WINDOW_BYTES;
 use super::*;
+use crate::load::admission::slack::FETCH_OVERHEAD_BYTES;
 use crate::tests::fixture::build_awake_settings;
 use crate::{DiskUsage, DiskVerification, LogNode, NodeIdentity, Startup, TICK_INTERVAL};
 
 const NODE: NodeId = NodeId(0);
 const PEERS: [NodeId; 2] = [NodeId(1), NodeId(2)];
-/// The clock never advances, so only replies can admit fetches.
 const NOW: Instant = Instant::ZERO;
 const DISK_USAGE: DiskUsage = DiskUsage {
     used_bytes: 0,
@@ -29,6 +31,8 @@ struct LaggingNode {
     node: LogNode,
     peer_state: ReplicaState,
     unanswered: BTreeMap<NodeId, Vec<(TimelineId, Fetch)>>,
+    now: Instant,
+    pause_micros: u32,
 }
 
 impl LaggingNode {
@@ -67,6 +71,8 @@ impl LaggingNode {
             node,
             peer_state,
             unanswered: BTreeMap::new(),
+            now: NOW,
+            pause_micros: 0,
         };
         lagging.run_sweeps();
         lagging
@@ -74,17 +80,17 @@ impl LaggingNode {
 
     fn run_sweeps(&mut self) {
         for _ in 0..10 {
-            self.node.handle_tick(NOW, DISK_USAGE);
+            self.node.handle_tick(self.now, DISK_USAGE);
         }
         self.collect_fetches();
     }
 
     fn collect_fetches(&mut self) {
         if self.node.poll_write_batch().is_some() {
-            self.node.handle_write_synced(NOW, DISK_USAGE);
+            self.node.handle_write_synced(self.now, DISK_USAGE);
         }
         loop {
-            self.node.start_iteration(self.node.context.now);
+            self.node.start_iteration(self.now);
             while self.node.poll_action().is_some() {}
             if self.node.get_resume_delay().is_none() {
                 break;
@@ -113,14 +119,44 @@ impl LaggingNode {
                 state: self.peer_state.clone(),
                 lsn: fetch.end_lsn,
                 data: CHUNK[..byte_count as usize].into(),
+                pause_micros: self.pause_micros,
             }));
             responses.push(Response::Reply { timeline, body });
             total_bytes += byte_count;
         }
         self.node
-            .handle_link_event(NOW, peer, LinkEvent::Responses(responses));
+            .handle_link_event(self.now, peer, LinkEvent::Responses(responses));
         self.collect_fetches();
         total_bytes
+    }
+
+    /// Lets `duration` pass, in which both peers stay alive.
+    fn advance_clock(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        for peer in PEERS {
+            self.node.context.peers.record_response(self.now, peer);
+        }
+        self.collect_fetches();
+    }
+
+    /// Lets `peers` answer at once, until nothing more is requested. Returns the bytes and the time.
+    fn copy_logs(&mut self, peers: &[NodeId]) -> (u64, Duration) {
+        let (start_time, mut copied_bytes) = (self.now, 0);
+        while peers.iter().any(|peer| self.unanswered.contains_key(peer))
+            || peers.iter().any(|&peer| {
+                self.node
+                    .context
+                    .fetches
+                    .deferred
+                    .lacks_slack(self.now, peer)
+            })
+        {
+            for &peer in peers {
+                copied_bytes += self.answer_fetches(peer);
+            }
+            self.advance_clock(Duration::from_millis(1));
+        }
+        (copied_bytes, self.now - start_time)
     }
 
     fn count_unanswered(&self) -> [usize; 2] {
@@ -134,10 +170,7 @@ fn slow_peer_does_not_delay_the_copy_from_the_other_one() {
     let mut lagging = LaggingNode::start(timeline_count, lag_bytes);
     let [fast_count, slow_count] = lagging.count_unanswered();
     assert!(fast_count.abs_diff(slow_count) <= 1);
-    let mut copied_bytes = 0;
-    while lagging.unanswered.contains_key(&PEERS[0]) {
-        copied_bytes += lagging.answer_fetches(PEERS[0]);
-    }
+    let (copied_bytes, _) = lagging.copy_logs(&PEERS[..1]);
     let [_, final_count] = lagging.count_unanswered();
     assert!(final_count <= slow_count + 1, "{final_count} fetches wait");
     assert_eq!(
@@ -147,21 +180,62 @@ fn slow_peer_does_not_delay_the_copy_from_the_other_one() {
 }
 
 #[test]
-fn quiet_replicas_catch_up_from_one_peer_at_a_time_as_fast_as_it_replies() {
-    let (timeline_count, lag_bytes) = (20 * MAX_DEFERRED_COUNT, 100);
+fn quiet_replicas_catch_up_once_each_from_peers_with_slack() {
+    let (timeline_count, lag_bytes) = (20_000, 100);
     let mut lagging = LaggingNode::start(timeline_count, lag_bytes);
-    assert_eq!(lagging.count_unanswered(), [MAX_DEFERRED_COUNT, 0]);
-    let mut copied_bytes = 0;
-    while let Some(&peer) = lagging.unanswered.keys().next() {
-        copied_bytes += lagging.answer_fetches(peer);
-        assert!(lagging.count_unanswered().iter().sum::<usize>() <= MAX_DEFERRED_COUNT);
-    }
+    let window_count = MIN_WINDOW_BYTES.div_ceil(lag_bytes + FETCH_OVERHEAD_BYTES) as usize;
+    assert_eq!(lagging.count_unanswered(), [window_count; 2]);
+    let (copied_bytes, duration) = lagging.copy_logs(&PEERS);
     assert_eq!(copied_bytes, timeline_count as u64 * lag_bytes);
+    assert!(duration < Duration::from_secs(2), "{duration:?}");
+}
+
+#[test]
+fn donor_without_slack_gets_one_window_after_each_pause() {
+    let mut lagging = LaggingNode::start(10, 8 << 20);
+    lagging.pause_micros = 500_000;
+    for _ in 0..5 {
+        let byte_count = lagging.answer_fetches(PEERS[0]);
+        assert_eq!(byte_count, MIN_WINDOW_BYTES + FETCH_SLACK_BYTES);
+        lagging.advance_clock(Duration::from_millis(499));
+        assert_eq!(lagging.count_unanswered()[0], 0);
+        lagging.advance_clock(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn replica_that_has_advanced_catches_up_before_the_next_one_starts() {
+    let mut lagging = LaggingNode::start(10, 1 << 20);
+    let timeline = lagging.unanswered[&PEERS[0]][0].0;
+    lagging.answer_fetches(PEERS[0]);
+    lagging.advance_clock(Duration::from_millis(100));
+    assert_eq!(lagging.unanswered[&PEERS[0]][0].0, timeline);
+}
+
+#[test]
+fn replica_ignores_the_pause_once_a_commit_waits_for_it() {
+    let mut lagging = LaggingNode::start(1, 8 << 20);
+    lagging.pause_micros = 2_000_000;
+    for peer in [PEERS, PEERS].concat() {
+        lagging.answer_fetches(peer);
+        lagging.advance_clock(Duration::from_millis(100));
+    }
+    lagging.node.replicas.update_all(|replica| {
+        replica.gap.get_or_insert_default().end_lsn = Lsn(9 << 20);
+    });
+    for expected_count in [0, 0, 1] {
+        lagging.run_sweeps();
+        assert_eq!(
+            lagging.count_unanswered().iter().sum::<usize>(),
+            expected_count
+        );
+        lagging.advance_clock(Duration::from_millis(250));
+    }
 }
 
 #[test]
 fn deferred_fetches_become_urgent_when_a_peer_fails() {
-    let timeline_count = 3 * MAX_DEFERRED_COUNT;
+    let timeline_count = 3 * MAX_ITERATION_COUNT;
     let mut lagging = LaggingNode::start(timeline_count, 100);
     lagging
         .node
@@ -173,7 +247,7 @@ fn deferred_fetches_become_urgent_when_a_peer_fails() {
 #[test]
 fn fetches_that_are_lost_with_a_session_are_repeated_without_a_timeout() {
     let timeline_count = 20;
-    let mut lagging = LaggingNode::start(timeline_count, 1 << 20);
+    let mut lagging = LaggingNode::start(timeline_count, 100);
     lagging.unanswered.remove(&PEERS[0]).unwrap();
     for event in [LinkEvent::Closed, LinkEvent::Opened] {
         lagging.node.handle_link_event(NOW, PEERS[0], event);
@@ -189,23 +263,21 @@ fn fetches_that_are_lost_with_a_session_are_repeated_without_a_timeout() {
 fn all_state_transfers_start_in_time_although_none_is_answered() {
     let timeline_count = 1000;
     let mut lagging = LaggingNode::start(timeline_count, 0);
-    while let Some(&peer) = lagging.unanswered.keys().next() {
-        lagging.answer_fetches(peer);
-    }
+    lagging.copy_logs(&PEERS);
+    let now = lagging.now;
     let [partner, absent] = PEERS;
     lagging
         .node
-        .handle_link_event(NOW, absent, LinkEvent::Closed);
+        .handle_link_event(now, absent, LinkEvent::Closed);
     let exclusion = Response::Generations(vec![(absent, Generation(1).to_excluded())]);
     lagging
         .node
-        .handle_link_event(NOW, partner, LinkEvent::Responses(vec![exclusion]));
+        .handle_link_event(now, partner, LinkEvent::Responses(vec![exclusion]));
     lagging.run_sweeps();
     assert_eq!(lagging.count_unanswered(), [0, 0]);
     for tick in 1..=12 {
-        lagging
-            .node
-            .handle_tick(NOW + TICK_INTERVAL * tick, DISK_USAGE);
+        lagging.now = now + TICK_INTERVAL * tick;
+        lagging.node.handle_tick(lagging.now, DISK_USAGE);
     }
     lagging.collect_fetches();
     assert_eq!(lagging.count_unanswered(), [timeline_count, 0]);
@@ -213,19 +285,19 @@ fn all_state_transfers_start_in_time_although_none_is_answered() {
 
 #[test]
 fn deferred_fetch_that_is_queued_again_waits_for_the_others() {
-    let mut queue = FetchQueue::new(NODE, 0);
+    let mut queue = FetchQueue::new(1);
     for timeline in 0..3 {
-        queue.push_deferred(PEERS[0], timeline.into());
+        queue.deferred.push_fetch(PEERS[0], timeline.into(), false);
     }
     for expected in [0, 1, 2, 0].map(TimelineId::from) {
-        assert_eq!(queue.pop_deferred(), Some(expected));
-        queue.push_deferred(PEERS[0], expected);
+        assert_eq!(queue.pop_deferred(NOW), Some(expected));
+        queue.deferred.push_fetch(PEERS[0], expected, false);
     }
 }
 
 #[test]
 fn fetch_that_a_client_waits_for_goes_first() {
-    let mut queue = FetchQueue::new(NODE, u64::MAX);
+    let mut queue = FetchQueue::new(u64::MAX);
     for (number, is_requested) in [(1, false), (2, true), (3, false), (4, true)] {
         queue.push_urgent(number.into(), is_requested);
     }
@@ -235,7 +307,7 @@ fn fetch_that_a_client_waits_for_goes_first() {
 
 #[test]
 fn each_iteration_starts_a_bounded_number_of_fetches() {
-    let mut queue = FetchQueue::new(NODE, u64::MAX);
+    let mut queue = FetchQueue::new(u64::MAX);
     for number in 0..2 * MAX_ITERATION_COUNT as u128 + 1 {
         queue.push_urgent(number.into(), number % 2 == 0);
     }

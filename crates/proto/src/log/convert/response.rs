@@ -23,7 +23,7 @@ convert_structs! {
     Reserved => log_response::Reserved { term, end_lsn, is_limited }
     StreamData => log_response::Data { epoch, term, lsn, commit_lsn, data }
     ReadReply => log_response::Read { request_id, commit_lsn, data }
-    Fetched => log_response::Fetched { state, lsn, data }
+    Fetched => log_response::Fetched { state, lsn, data, pause_micros }
     Progress => log_replica_state::Progress {
         flush_lsn, commit_lsn, uploaded_lsn, page_durable_lsn, start_lsn, term, lease, is_verified
     }
