@@ -43,4 +43,12 @@ The store's benchmark with `--seconds 130 --disk-budget 6GiB --idle-timelines 10
 | Before | 2.31 | 0.97 | 0.54 | 28 |
 | After | 2.31 | 0.05 | 0.51 | 24 |
 
+With [fast runs](fast-runs.md) and [pacing](compaction-slack.md) too, and a memory limit on the process, which itself takes 270 MiB:
+
+| | Written | Read from the device | Sum |
+|---|---|---|---|
+| Before, with 512 MiB | 2.40 | 1.11 | 3.51 |
+| After, with 512 MiB | 2.20 | 0.70 | 2.90 |
+| After, with 2 GiB | 2.20 | 0.19 | 2.39 |
+
 **What it costs.** The cache grows to the size of the runs, if nothing else needs the memory. A damaged block of a cached run is found by the scrubber, and no longer by a read, which returns the right bytes.

@@ -80,4 +80,4 @@ Its peak use was 0.47 of the budget. Those nodes had written 174 and read 103 MB
 
 - The fleet of nine nodes was not repeated with this work.
 - An offload takes about 2 ms of processor time: a listing, a PUT or a GET, the checks of the store, and a read for each of its extents.
-- A disk without the bandwidth for compaction still delays commits, because continuous reclamation is not paced.
+- A disk without the bandwidth for compaction still delays commits. Continuous reclamation was [paced later](compaction-slack.md).

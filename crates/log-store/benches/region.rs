@@ -2,6 +2,8 @@
 //!
 //! `cargo bench -p walbroker-log-store --bench region -- --help` lists the parameters.
 
+mod limited_disk;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -21,6 +23,8 @@ use rand::{RngExt, SeedableRng};
 use walbroker_core::storage::WriteOperation;
 use walbroker_core::{FormatLevel, Lsn, NodeId, TimelineId};
 use walbroker_log_store::{LogStore, LogStoreSettings, OsFileSystem, Verification};
+
+use self::limited_disk::LimitedDisk;
 
 /// The count, the mean appends a second, the Zipf exponent and the segment size of each class.
 const CLASSES: [(u32, f64, f64, u64); 3] = [
@@ -58,6 +62,12 @@ struct Arguments {
     disk_budget: ByteSize,
     #[arg(long, default_value_t = FormatLevel::LATEST.0)]
     format_level: u32,
+    /// Emulates a device of this many bytes a second, for a directory on tmpfs.
+    #[arg(long)]
+    disk_rate: Option<ByteSize>,
+    /// The unused bandwidth that the emulated device saves for a burst, like a cloud volume.
+    #[arg(long, default_value_t = 0)]
+    disk_burst_ms: u64,
 
     /// Passed by cargo.
     #[arg(long, hide = true)]
@@ -114,7 +124,13 @@ fn open_store(arguments: &Arguments, directory: &Path) -> Result<LogStore> {
         node: NodeId(1),
         disk_budget_bytes: arguments.disk_budget.0,
         records_log_end: false,
-        file_system: Arc::new(OsFileSystem),
+        file_system: match arguments.disk_rate {
+            Some(rate) => Arc::new(LimitedDisk::new(
+                rate.0,
+                Duration::from_millis(arguments.disk_burst_ms),
+            )),
+            None => Arc::new(OsFileSystem),
+        },
     })?;
     store.raise_format_level(FormatLevel(arguments.format_level));
     if recovery.verification != Verification::Verified {
@@ -235,7 +251,13 @@ fn write_load(
             offload_timeline(store, &mut timelines, &mut random)?;
         }
     }
-    for (name, quantile) in [("p50", 0.5), ("p99", 0.99), ("p999", 0.999), ("max", 1.0)] {
+    for (name, quantile) in [
+        ("p50", 0.5),
+        ("p90", 0.9),
+        ("p99", 0.99),
+        ("p999", 0.999),
+        ("max", 1.0),
+    ] {
         let delay_ms = delays.value_at_quantile(quantile) as f64 / 1e3;
         println!("commit_{name}_ms {delay_ms:.1}");
     }

@@ -16,7 +16,7 @@ use walbroker_core::FormatLevel;
 use crate::StoreError;
 use crate::block::FileId;
 use crate::changes::CapturedTimeline;
-use crate::debt::BACKLOG_PERCENT_RANGE;
+use crate::debt::PACED_BACKLOG_PERCENT;
 use crate::index::{Index, LogCursor, Selector};
 use crate::manifest::{Boot, MANIFEST_NAME, encode_manifest};
 use crate::manifest_entry::{Entry, merge_sequences, to_pieces};
@@ -31,8 +31,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time without a checkpoint after which the activity is [`Activity::Low`].
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Pacing makes a checkpoint four times as long, which appends that need one this often outrun.
-pub(crate) const MIN_PACED_INTERVAL: Duration = Duration::from_secs(1);
+/// Appends that need a checkpoint this often would outrun a paced one.
+pub(crate) const MIN_PACED_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Compactor {
     pub(crate) shared: Arc<Shared>,
@@ -47,6 +47,7 @@ pub(crate) struct Compactor {
     pub(crate) merged_parts: Vec<FileId>,
     /// Whether checkpoints may leave the disk to commits. True once background threads run them.
     pub(crate) is_paced: bool,
+    /// When the last checkpoint began.
     checkpoint_time: Instant,
     /// The cursor and the time of this boot's last [`crate::fingerprints`] record.
     pub(crate) last_fingerprints: Option<(LogCursor, Instant)>,
@@ -108,6 +109,7 @@ impl Compactor {
     /// Copies the append buffer to a run, adds the changed timelines to the manifest, and removes the
     /// files that it then does not need.
     pub(crate) fn write_checkpoint(&mut self) -> Result<(), StoreError> {
+        let start_time = Instant::now();
         let finishes_repair = self.shared.state.lock().index.can_finish_manifest_repair();
         let spare = std::mem::take(&mut self.spare_timelines);
         let (mut snapshot, mut timelines) = self.shared.take_snapshot(spare);
@@ -172,7 +174,7 @@ impl Compactor {
         self.shared.update_checkpoint_backlog(&state);
         drop(state);
         self.shared.update_merge_backlog();
-        self.checkpoint_time = Instant::now();
+        self.checkpoint_time = start_time;
         for id in obsolete_files
             .into_iter()
             .chain(self.merged_parts.drain(..))
@@ -200,7 +202,9 @@ impl Compactor {
             copier: Copier::Checkpoint,
             run: self.shared.allocate_number(),
             tier: 0,
-            is_paced: self.is_paced && self.checkpoint_time.elapsed() >= MIN_PACED_INTERVAL,
+            is_paced: self.is_paced
+                && (self.checkpoint_time.elapsed() >= MIN_PACED_INTERVAL
+                    || self.shared.backlog_percent.load(Relaxed) < 100),
         };
         let buffer = std::mem::take(&mut snapshot.buffer);
         let relocation = write_run(&self.shared, &selector.selections, &buffer, target)?;
@@ -208,7 +212,7 @@ impl Compactor {
         let mut state = self.shared.state.lock();
         state.index.buffer.remove_prefix(&buffer);
         self.shared.update_checkpoint_backlog(&state);
-        let max_bytes = (state.buffer_limit / 100).saturating_mul(BACKLOG_PERCENT_RANGE.start);
+        let max_bytes = (state.buffer_limit / 100).saturating_mul(PACED_BACKLOG_PERCENT);
         drop(state);
         let mut chunks = buffer.into_spare_chunks();
         (self.shared.state.lock().index.buffer).add_spare_chunks(&mut chunks, max_bytes);
@@ -254,10 +258,14 @@ impl Compactor {
 
     /// Moves the recent entries to a new part. The next manifest makes that durable.
     pub(crate) fn store_recent_entries(&mut self) -> Result<(), StoreError> {
-        let part = write_part(&self.shared, false, |writer| {
-            writer.write_payload(&self.recent_entries)?;
-            Ok(self.recent_entries.len())
-        })?;
+        let part = write_part(
+            &self.shared,
+            self.is_paced.then_some(Copier::Checkpoint),
+            |writer| {
+                writer.write_payload(&self.recent_entries)?;
+                Ok(self.recent_entries.len())
+            },
+        )?;
         self.shared.state.lock().index.manifest_parts.push(part);
         self.recent_entries = Bytes::new();
         Ok(())

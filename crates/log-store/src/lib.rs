@@ -56,6 +56,7 @@ mod manifest_parts;
 mod manifest_repair;
 mod marker;
 mod merger;
+mod pacer;
 mod parity;
 mod policy;
 mod reader;

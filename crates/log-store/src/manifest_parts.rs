@@ -1,7 +1,6 @@
 //! The files that hold the manifest's older entries, and the merges that keep them few.
 
 use std::cell::OnceCell;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -12,11 +11,14 @@ use crate::directory::{Directory, OutputFile, ReadRequest, ReadWindow};
 use crate::manifest_entry::{Pieces, merge_sequences};
 use crate::merger::Merger;
 use crate::parity::Parity;
-use crate::run_writer::{WRITE_BLOCK_COUNT, yield_disk};
+use crate::run_writer::WRITE_BLOCK_COUNT;
 use crate::shared::Shared;
+use crate::timeline::Copier;
 use crate::{Corruption, OpenMode, StoreError};
 
 const READ_SIZE: usize = WRITE_BLOCK_COUNT * PAYLOAD_SIZE;
+/// A checkpoint must have written its part before the next one is due.
+const DUE_BACKLOG_PERCENT: u64 = 80;
 
 /// A file whose payload is one sequence of entries of `length` bytes, and then its [parity](crate::parity).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -67,8 +69,10 @@ pub(crate) struct PartSink<'a> {
     shared: &'a Shared,
     file: OutputFile,
     parity: Parity,
-    /// When the work since the last pause began. `None` if there are no pauses.
-    work_start: Option<Instant>,
+    /// The thread whose pace applies. `None` if there are no pauses.
+    copier: Option<Copier>,
+    /// When the work since the last pause began.
+    work_start: Instant,
 }
 
 impl BlockSink for PartSink<'_> {
@@ -79,12 +83,14 @@ impl BlockSink for PartSink<'_> {
     fn write_blocks(&mut self, blocks: &mut [u8]) -> Result<usize, StoreError> {
         let size = self.file.write_blocks(blocks)?;
         self.parity.add_blocks(&blocks[..size]);
-        if let Some(work_start) = &mut self.work_start
-            && !self.shared.is_closing.load(Relaxed)
-        {
-            yield_disk(*work_start);
-            *work_start = Instant::now();
+        match self.copier {
+            Some(Copier::Checkpoint) => self
+                .shared
+                .pace_checkpoint(self.work_start, DUE_BACKLOG_PERCENT),
+            Some(Copier::Merge) => self.shared.pace_merge(self.work_start),
+            None => {}
         }
+        self.work_start = Instant::now();
         Ok(size)
     }
 }
@@ -92,7 +98,7 @@ impl BlockSink for PartSink<'_> {
 /// Creates a synced part from the bytes that `write_entries` writes and counts. A failure leaves no file.
 pub(crate) fn write_part(
     shared: &Shared,
-    is_paced: bool,
+    copier: Option<Copier>,
     write_entries: impl FnOnce(&mut BlockWriter<PartSink>) -> Result<usize, StoreError>,
 ) -> Result<Part, StoreError> {
     let key = FileKey {
@@ -103,7 +109,8 @@ pub(crate) fn write_part(
         shared,
         file: OutputFile::open(&shared.directory, key, OpenMode::WriteDirect, u64::MAX)?,
         parity: Parity::default(),
-        work_start: is_paced.then(Instant::now),
+        copier,
+        work_start: Instant::now(),
     });
     let result = write_entries(&mut writer).and_then(|length| {
         writer.flush_blocks()?;
@@ -145,7 +152,7 @@ impl Merger {
     pub(crate) fn merge_parts(&self, start: usize) -> Result<(), StoreError> {
         let shared = &*self.shared;
         let inputs = shared.state.lock().index.manifest_parts[start..].to_vec();
-        let part = write_part(shared, self.is_paced, |writer| {
+        let part = write_part(shared, self.is_paced.then_some(Copier::Merge), |writer| {
             let (mut length, mut encoded) = (0, Vec::new());
             let sequences = inputs
                 .iter()

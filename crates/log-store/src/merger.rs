@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use walbroker_core::TimelineId;
 
 use crate::block::{BLOCK_SIZE, FileId, PAYLOAD_SIZE};
-use crate::compactor::{Compactor, MIN_PACED_INTERVAL, repeat_step};
+use crate::compactor::{Compactor, repeat_step};
 use crate::erasure::ErasurePass;
 use crate::index::Selector;
 use crate::policy::{
@@ -29,7 +29,6 @@ pub(crate) struct Merger {
     pub(crate) compactor: Arc<Mutex<Compactor>>,
     pub(crate) is_paced: bool,
     pub(crate) erasure: ErasurePass,
-    reclamation_time: Instant,
     /// The merges in progress. A lower tier preempts a higher one.
     merges: Vec<Merge>,
 }
@@ -53,7 +52,6 @@ impl Merger {
             compactor,
             is_paced,
             erasure: ErasurePass::default(),
-            reclamation_time: Instant::now(),
             merges: Vec::new(),
         }
     }
@@ -90,7 +88,6 @@ impl Merger {
         if let Err(StoreError::DiskFull { .. }) = result {
             self.compactor.lock().write_checkpoint()?;
         }
-        self.reclamation_time = Instant::now();
         result.map(drop)
     }
 
@@ -117,11 +114,11 @@ impl Merger {
         drop(state);
         let limits = shared.get_current_limits();
         let mut files = plan_reclamation(&shared.clone_files(), &limits, is_idle);
-        let awaits_merge =
-            (files.as_mut()).is_some_and(|files| self.remove_merge_inputs(files, &limits));
-        if let Some(files) = files.as_ref().filter(|files| !files.is_empty()) {
-            let is_paced = self.is_paced && self.reclamation_time.elapsed() >= MIN_PACED_INTERVAL;
-            self.copy_files(files, is_paced)?;
+        if let Some(files) = &mut files {
+            self.remove_merge_inputs(files, &limits);
+            if !files.is_empty() {
+                self.copy_files(files, self.is_paced)?;
+            }
         }
         let activity = if is_idle {
             Activity::Idle
@@ -137,22 +134,20 @@ impl Merger {
             self.advance_erasure(Instant::now())?;
             has_merged_parts = self.merge_due_parts()?;
         }
-        let has_merged = self.advance_merge(self.is_paced && !awaits_merge)?;
+        let has_merged = self.advance_merge()?;
         Ok(has_merged_parts | has_merged | files.is_some())
     }
 
-    /// Leaves to the merges in progress those of `files` that they read, and returns whether there were
-    /// any. A merge empties its inputs gradually, so they look like the best to reclaim, and their bytes
+    /// Leaves to the merges in progress those of `files` that they read.
+    /// A merge empties its inputs gradually, so they look like the best to reclaim, and their bytes
     /// would then be merged again. Far above `pressure_bytes`, the space cannot wait for a merge.
-    fn remove_merge_inputs(&self, files: &mut FxHashSet<FileId>, limits: &Limits) -> bool {
-        let file_count = files.len();
+    fn remove_merge_inputs(&self, files: &mut FxHashSet<FileId>, limits: &Limits) {
         if self.shared.directory.file_bytes.load(Relaxed) <= limits.pressure_bytes / 4 * 5 {
             files.retain(|id| !(self.merges.iter()).any(|merge| merge.plan.inputs.contains(id)));
         }
-        files.len() < file_count
     }
 
-    fn advance_merge(&mut self, is_paced: bool) -> Result<bool, StoreError> {
+    fn advance_merge(&mut self) -> Result<bool, StoreError> {
         let shared = &*self.shared;
         let index = shared.clone_files();
         let tier_limit = self
@@ -175,7 +170,7 @@ impl Merger {
             copier: Copier::Merge,
             run: merge.output_run,
             tier: merge.plan.output_tier,
-            is_paced,
+            is_paced: self.is_paced,
         };
         let timelines = &merge.timelines[merge.finished_count..];
         let finished_count = self.copy_extents(&merge.plan.inputs, timelines, max_bytes, target)?;

@@ -39,7 +39,7 @@ const TEMPORARY_BYTES: u64 = 512 * MIB;
 /// copied input (1/24), copied input (1/64) and one output file (1/128).
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
-    /// From this disk use, space is reclaimed eagerly.
+    /// From this disk use, space is reclaimed eagerly, and compaction becomes more urgent.
     pub(crate) pressure_bytes: u64,
     /// From this disk use, compaction no longer leaves the disk to commits.
     pub(crate) urgent_bytes: u64,

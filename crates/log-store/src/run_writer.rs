@@ -4,7 +4,8 @@
 //! their bytes within minutes. See `journal/cached-runs.md`.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -14,6 +15,7 @@ use crate::append_buffer::AppendBuffer;
 use crate::block::{
     BLOCK_SIZE, BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE, get_block_range,
 };
+use crate::debt::{PACED_BACKLOG_PERCENT, compute_fraction};
 use crate::directory::{OutputFile, ReadRequest, ReadWindow};
 use crate::index::{Relocation, Selection};
 use crate::policy::{LARGE_EXTENT_LENGTH, MAX_MERGE_RUN_COUNT};
@@ -30,14 +32,8 @@ const MAX_GAP_BLOCK_COUNT: usize = 2;
 /// The input windows are dropped at this count, which bounds their memory to 8 MiB.
 const MAX_WINDOW_COUNT: usize = MAX_MERGE_RUN_COUNT + 16;
 const PREFETCH_TIMELINE_COUNT: usize = 16;
-/// Compaction that is not urgent sleeps this many times as long as it works.
-const SLEEP_FACTOR: u32 = 3;
-const MAX_SLEEP_DURATION: Duration = Duration::from_millis(20);
-
-/// Leaves the disk to commits after background work that began at `start_time`.
-pub(crate) fn yield_disk(start_time: Instant) {
-    std::thread::sleep((start_time.elapsed() * SLEEP_FACTOR).min(MAX_SLEEP_DURATION));
-}
+/// A checkpoint has its largest writes once the backlog exceeds its schedule by this much.
+const MAX_LATENESS_PERCENT: u64 = 15;
 
 /// Identifies the run that [`write_run`] creates or extends.
 #[derive(Clone, Copy)]
@@ -45,8 +41,63 @@ pub(crate) struct RunTarget {
     pub(crate) copier: Copier,
     pub(crate) run: u64,
     pub(crate) tier: u8,
-    /// Whether to leave most of the disk's time to commits.
+    /// Whether to use only the disk's slack.
     pub(crate) is_paced: bool,
+}
+
+/// What the outputs of one copy have written.
+struct Progress {
+    /// The checkpoint's backlog when the copy began.
+    start_percent: u64,
+    total_bytes: u64,
+    written_bytes: Cell<u64>,
+    work_start: Cell<Instant>,
+}
+
+impl Progress {
+    fn new(shared: &Shared, selections: &[Selection]) -> Self {
+        let extents = selections.iter().flat_map(|selection| &selection.extents);
+        Self {
+            start_percent: (shared.backlog_percent.load(Relaxed)).min(PACED_BACKLOG_PERCENT),
+            total_bytes: extents.map(|extent| u64::from(extent.length)).sum(),
+            written_bytes: Cell::new(0),
+            work_start: Cell::new(Instant::now()),
+        }
+    }
+
+    /// Returns the backlog at which a checkpoint's next write is due.
+    fn compute_due_percent(&self) -> u64 {
+        let written_bytes = self.written_bytes.get().min(self.total_bytes);
+        let growth_percent = PACED_BACKLOG_PERCENT - self.start_percent;
+        self.start_percent + growth_percent * written_bytes / self.total_bytes.max(1)
+    }
+
+    /// Returns from 0 to 1 how far `copier` is behind its schedule.
+    fn compute_lateness(&self, shared: &Shared, copier: Copier) -> f32 {
+        match copier {
+            Copier::Checkpoint => {
+                let due_percent = self.compute_due_percent();
+                compute_fraction(
+                    shared.backlog_percent.load(Relaxed),
+                    due_percent..due_percent + MAX_LATENESS_PERCENT,
+                )
+            }
+            Copier::Merge => shared.compute_merge_urgency(),
+        }
+    }
+
+    /// Sleeps after a write of `size` bytes.
+    fn yield_disk(&self, shared: &Shared, copier: Copier, size: usize) {
+        self.written_bytes
+            .update(|byte_count| byte_count + size as u64);
+        match copier {
+            Copier::Checkpoint => {
+                shared.pace_checkpoint(self.work_start.get(), self.compute_due_percent())
+            }
+            Copier::Merge => shared.pace_merge(self.work_start.get()),
+        }
+        self.work_start.set(Instant::now());
+    }
 }
 
 struct RunSink<'a> {
@@ -55,7 +106,7 @@ struct RunSink<'a> {
     salt: u64,
     current_file: Option<OutputFile>,
     finished_files: Vec<(FileId, FileState)>,
-    work_start: &'a Cell<Instant>,
+    progress: &'a Progress,
 }
 
 impl RunSink<'_> {
@@ -92,7 +143,12 @@ impl BlockSink for RunSink<'_> {
     /// The log and a run each have one write in flight, so they share a busy disk in proportion to
     /// their write sizes, and a checkpoint must outrun the log. See `journal/log-store-cost.md`.
     fn get_write_block_count(&self) -> usize {
-        (2 * self.shared.log_files.get_average_frame_size() / BLOCK_SIZE)
+        // Frames also grow when they wait for these writes, so only a late copy may follow them.
+        let factor = match self.target.is_paced {
+            true => 2.0 * (self.progress).compute_lateness(self.shared, self.target.copier),
+            false => 2.0,
+        };
+        ((factor * self.shared.log_files.get_average_frame_size() as f32) as usize / BLOCK_SIZE)
             .next_power_of_two()
             .clamp(WRITE_BLOCK_COUNT, MAX_WRITE_BLOCK_COUNT)
     }
@@ -118,10 +174,10 @@ impl BlockSink for RunSink<'_> {
         if file.get_free_size() == 0 {
             self.finish_file()?;
         }
-        if self.target.is_paced && !self.shared.is_urgent(self.target.copier) {
-            yield_disk(self.work_start.get());
+        if self.target.is_paced {
+            self.progress
+                .yield_disk(self.shared, self.target.copier, size);
         }
-        self.work_start.set(Instant::now());
         Ok(size)
     }
 }
@@ -133,14 +189,14 @@ struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    fn new(shared: &'a Shared, target: RunTarget, work_start: &'a Cell<Instant>) -> Self {
+    fn new(shared: &'a Shared, target: RunTarget, progress: &'a Progress) -> Self {
         let sink = RunSink {
             shared,
             target,
             salt: shared.state.lock().index.cursor.salt,
             current_file: None,
             finished_files: Vec::new(),
-            work_start,
+            progress,
         };
         Self {
             writer: BlockWriter::new(sink),
@@ -273,14 +329,14 @@ pub(crate) fn write_run(
         selected_blocks: find_selected_blocks(selections),
         data: Vec::new(),
     };
-    let work_start = &Cell::new(Instant::now());
+    let progress = &Progress::new(shared, selections);
     let mut chain_buffer = Vec::new();
     let fast_target = RunTarget {
         run: target.run | FAST_RUN_FLAG,
         ..target
     };
     let mut outputs =
-        [target, fast_target, target].map(|target| Output::new(shared, target, work_start));
+        [target, fast_target, target].map(|target| Output::new(shared, target, progress));
     outputs[0].ranges.reserve_exact(selections.len());
     for (selection_index, selection) in selections.iter().enumerate() {
         if selection_index % PREFETCH_TIMELINE_COUNT == 0 {
@@ -330,8 +386,8 @@ pub(crate) fn write_replacements(
         tier: 0,
         is_paced: false,
     };
-    let work_start = &Cell::new(Instant::now());
-    let mut output = Output::new(shared, target, work_start);
+    let progress = &Progress::new(shared, &[]);
+    let mut output = Output::new(shared, target, progress);
     for (damaged, data) in replacements {
         output.ranges.push((damaged.timeline, damaged.range));
         output.writer.write_payload(&data)?;

@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
 
-use crate::block::FileId;
+use crate::block::{FileId, PAYLOAD_SIZE};
 use crate::directory::{ReadRequest, ReadWindow};
-use crate::run_writer::yield_disk;
 use crate::shared::Shared;
 use crate::{OpenMode, StoreError};
 
@@ -78,7 +77,7 @@ impl Scrubber {
             let mut start_time = Instant::now();
             let part = part.include_parity(&shared.directory);
             return part.read_pieces(&shared.directory).try_for_each(|piece| {
-                yield_disk(start_time);
+                shared.pace_merge(start_time);
                 start_time = Instant::now();
                 piece.map(drop)
             });
@@ -93,9 +92,16 @@ impl Scrubber {
         }));
         requests.sort_unstable_by_key(|request| request.range.start);
         let (mut window, mut payload) = (ReadWindow::default(), Vec::new());
-        requests.iter().try_for_each(|request| {
-            payload.clear();
-            window.read_payload(&shared.directory, request, &mut payload)
-        })
+        let get_step =
+            |request: &ReadRequest| request.range.start / (READAHEAD_BLOCK_COUNT * PAYLOAD_SIZE);
+        for step in requests.chunk_by(|left, right| get_step(left) == get_step(right)) {
+            let start_time = Instant::now();
+            for request in step {
+                payload.clear();
+                window.read_payload(&shared.directory, request, &mut payload)?;
+            }
+            shared.pace_merge(start_time);
+        }
+        Ok(())
     }
 }

@@ -374,7 +374,10 @@ impl LogStore {
             if let Some(mut compactor) = self.compactor.try_lock_for(BACKLOG_POLL_INTERVAL)
                 && state.lock().get_backlog_percent(limits) >= BACKLOG_PERCENT_RANGE.end
             {
-                compactor.run_step(Activity::Busy)?;
+                let is_paced = std::mem::take(&mut compactor.is_paced);
+                let result = compactor.run_step(Activity::Busy);
+                compactor.is_paced = is_paced;
+                result?;
             }
         }
         if let Some(delay) = self.shared.get_batch_delay(operations.len()) {
@@ -395,10 +398,12 @@ impl LogStore {
             );
             return Err(StoreError::InvalidBatch(cause));
         }
+        let start_time = Instant::now();
         log_writer.write_frame(header.length, &prefix, &operations)?;
         if let Some(writer) = &mut self.log_end_writer {
             writer.write_sequence(sequence)?;
         }
+        self.shared.record_frame(start_time);
         self.unterminated_time = (!operations.is_empty()).then(Instant::now);
 
         let mut state = state.lock();
@@ -469,6 +474,7 @@ impl LogStore {
             boot_count: self.incarnation.boot_count + 1,
         };
         let mut compactor = self.compactor.lock();
+        compactor.is_paced = false;
         compactor.boot = Boot {
             incarnation,
             sequence: cursor.sequence,

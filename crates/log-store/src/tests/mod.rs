@@ -12,6 +12,7 @@ mod level_1;
 mod manifests;
 mod memory_file_system;
 mod model;
+mod pacing;
 mod space;
 mod trusted_reboots;
 mod unreadable_blocks;

@@ -223,8 +223,8 @@ fn busy_store_reuses_the_chunks_of_its_buffer_unless_a_read_has_them() {
     fixture.restart_store().unwrap();
     let shared = fixture.get_store().create_reader().shared;
     let get_spare_count = || shared.state.lock().index.buffer.spare_chunks.len();
-    // 1.4 times `buffer_bytes` are 22 chunks, and each round fills 8.
-    for (round_count, expected_count) in [(1, 8), (1, 8), (3, 22)] {
+    // 1.6 times `buffer_bytes` are 25 chunks, and each round fills 8.
+    for (round_count, expected_count) in [(1, 8), (1, 8), (4, 25)] {
         for _ in 0..round_count {
             fixture.append_bytes(0..500, 1000);
         }
@@ -236,7 +236,7 @@ fn busy_store_reuses_the_chunks_of_its_buffer_unless_a_read_has_them() {
     let _records = shared.state.lock().index.buffer.clone_records();
     fixture.write_checkpoint();
     // The read has copied the open chunk.
-    assert_eq!(get_spare_count(), 22 - 7);
+    assert_eq!(get_spare_count(), 25 - 7);
     fixture.assert_content();
     fixture.finish_compaction(Activity::Low);
     assert_eq!(get_spare_count(), 0);
