@@ -31,7 +31,7 @@ In `zone-return` that is a third of the nodes. `read_amplification` also include
 | Write their runs without a sync, and keep the log until they are trimmed | Rejected on paper: the same log to keep and to replay after a power loss. |
 | Shorter descriptors | At most 0.04, for a new format. |
 | A cache of the store's own | It would count as the node's memory, and need a size. |
-| **Write runs through the page cache, and read them from there** | Chosen. The kernel sizes it. |
+| **Write runs through the page cache, and read them from there** | Chosen. The kernel takes it back when memory is short. |
 
 Each write of 256 KiB is followed by `sync_file_range`, so the device sees the same requests as before. The file's `fdatasync` is unchanged.
 The log stays direct: [for bulk appends](bulk-appends.md) the page cache cost too much. The scrubber, a start and a repair still read the device.
@@ -51,4 +51,16 @@ With [fast runs](fast-runs.md) and [pacing](compaction-slack.md) too, and a memo
 | After, with 512 MiB | 2.20 | 0.70 | 2.90 |
 | After, with 2 GiB | 2.20 | 0.19 | 2.39 |
 
-**What it costs.** The cache grows to the size of the runs, if nothing else needs the memory. A damaged block of a cached run is found by the scrubber, and no longer by a read, which returns the right bytes.
+## A bound on the cache
+
+At first the cache grew to the size of the runs. On 30 log nodes in virtual machines, disk reads fell from 26 to 6 MB/s, but a node spent 0.17 cores more in the kernel, because those hosts back a fresh page slowly.
+A run file is therefore evicted once 1.5 GiB have been written after it, so that later files reuse its pages. Runs of slow timelines stay until their first merge, which reads all of them.
+
+| The benchmark for 120 s with a budget of 12 GiB, once | Peak memory with the cache, MiB | Read from the device |
+|---|---|---|
+| No bound | 5,100 | 0.03 |
+| With the bound | 2,953 | 0.08 |
+
+The rows of the earlier tables have no bound. The measuring machine did not show the cost of fresh pages, so **the gain in processor time is not measured.** An aged node was not measured with the bound, and will read more.
+
+**What it costs.** The region's node takes 2.7 GiB of page cache, if nothing else needs the memory. A damaged block of a cached run is found by the scrubber, and no longer by a read, which returns the right bytes.

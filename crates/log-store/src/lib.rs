@@ -37,6 +37,7 @@
 mod append_buffer;
 mod batch;
 mod block;
+mod cached_files;
 mod changes;
 mod compactor;
 mod debt;

@@ -55,6 +55,8 @@ pub(crate) struct Limits {
     pub(crate) unreferenced_bytes: u64,
     /// The limit on the log files that are kept for recycling. It covers those of one checkpoint.
     pub(crate) spare_bytes: u64,
+    /// The limit on [`crate::cached_files`]. Most segments are uploaded before this much is written.
+    pub(crate) cached_bytes: u64,
     /// The limit on the input files that a merge has copied in part.
     pub(crate) merge_bytes: u64,
     /// A tier is merged once it has both this many runs and `merge_extent_count` extents.
@@ -86,6 +88,7 @@ impl Limits {
             replay_bytes: 128 * MIB,
             unreferenced_bytes: (budget / 64).min(512 * MIB),
             spare_bytes: (budget / 64).min(160 * MIB),
+            cached_bytes: 1536 * MIB,
             merge_bytes: (budget / 24).min(1024 * MIB),
             merge_run_count: 16,
             merge_extent_count: 32_768,

@@ -104,6 +104,8 @@ struct RunSink<'a> {
     shared: &'a Shared,
     target: RunTarget,
     salt: u64,
+    /// Whether the files stay in the page cache until the merge that soon reads all of them.
+    awaits_merge: bool,
     current_file: Option<OutputFile>,
     finished_files: Vec<(FileId, FileState)>,
     progress: &'a Progress,
@@ -121,6 +123,9 @@ impl RunSink<'_> {
                 creation_time: Some(Instant::now()),
                 ..FileState::default()
             };
+            if !self.awaits_merge {
+                self.shared.add_cached_file(file.key.id, state.size);
+            }
             self.finished_files.push((file.key.id, state));
         }
         Ok(())
@@ -194,6 +199,7 @@ impl<'a> Output<'a> {
             shared,
             target,
             salt: shared.state.lock().index.cursor.salt,
+            awaits_merge: false,
             current_file: None,
             finished_files: Vec::new(),
             progress,
@@ -337,6 +343,7 @@ pub(crate) fn write_run(
     };
     let mut outputs =
         [target, fast_target, target].map(|target| Output::new(shared, target, progress));
+    outputs[0].writer.sink.awaits_merge = target.tier == 0;
     outputs[0].ranges.reserve_exact(selections.len());
     for (selection_index, selection) in selections.iter().enumerate() {
         if selection_index % PREFETCH_TIMELINE_COUNT == 0 {

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use walbroker_core::FormatLevel;
 
 use crate::block::FileId;
+use crate::cached_files::CachedFiles;
 use crate::directory::Directory;
 use crate::index::Index;
 use crate::log_files::LogFiles;
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     /// Readers hold it shared during their I/O, so that closing the store can wait for them.
     pub(crate) read_barrier: RwLock<()>,
     pub(crate) log_files: LogFiles,
+    pub(crate) cached_files: Mutex<CachedFiles>,
     /// Keeps a relocation from overlapping a snapshot or [`Self::clone_files`]. Locked before `state`.
     pub(crate) snapshot_lock: Mutex<()>,
     /// Numbers run files, runs and the manifest's parts.
@@ -97,6 +99,7 @@ impl Shared {
                 pins: FxHashMap::default(),
                 failure: None,
             }),
+            cached_files: Mutex::default(),
             read_barrier: RwLock::default(),
             snapshot_lock: Mutex::default(),
             next_number: AtomicU64::new(next_number),

@@ -105,6 +105,10 @@ impl File for LimitedFile {
         self.file.sync_data()
     }
 
+    fn evict_pages(&self) -> io::Result<()> {
+        self.file.evict_pages()
+    }
+
     fn prefetch_range(&self, offset: u64, length: u64) -> io::Result<()> {
         self.file.prefetch_range(offset, length)
     }

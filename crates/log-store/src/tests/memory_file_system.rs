@@ -384,6 +384,11 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn evict_pages(&self) -> io::Result<()> {
+        self.inode.lock().is_cached = false;
+        Ok(())
+    }
+
     fn prefetch_range(&self, _: u64, length: u64) -> io::Result<()> {
         self.file_system.run_hook();
         self.file_system.lock_disk().prefetched_bytes += length;

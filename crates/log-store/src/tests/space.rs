@@ -316,6 +316,32 @@ fn only_the_scrubber_reads_cached_runs_from_the_device() {
 }
 
 #[test]
+fn old_runs_of_fast_timelines_leave_the_page_cache() {
+    let mut fixture = create_fixture();
+    fixture.limits.cached_bytes = 500_000;
+    fixture.restart_store().unwrap();
+    for _ in 0..10 {
+        fixture.append_bytes(0..20, 8000);
+        fixture.append_bytes([20], 100);
+        fixture.write_checkpoint();
+    }
+    let reader = fixture.get_store().create_reader();
+    for (timeline, range, is_cached) in [
+        (20, 0..1000, true),
+        (7, 56_000..80_000, true),
+        (7, 48_000..56_000, false),
+    ] {
+        fixture.file_system.lock_disk().device_read_bytes = 0;
+        reader
+            .read_range(timeline.into(), Lsn(range.start)..Lsn(range.end))
+            .unwrap();
+        let read_bytes = fixture.file_system.lock_disk().device_read_bytes;
+        assert_eq!(read_bytes == 0, is_cached, "{range:?}");
+    }
+    fixture.assert_content();
+}
+
+#[test]
 fn small_batch_costs_one_write_and_one_sync() {
     let mut fixture = create_fixture();
     let call_count = fixture.file_system.lock_disk().call_count;
