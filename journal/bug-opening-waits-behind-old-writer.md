@@ -6,7 +6,7 @@
 
 **Cause.** `select_step` lets an `Open` wait until every earlier append has committed. Those commits count as progress, so the gateway never answers `unavailable`.
 
-**Fix.** `Open` requests have their own queue, and wait only for an election in progress. The old writer's appends then get `fenced`, or resume if the opening fails or is
+**Fix.** `Open` requests have their own queue, and wait only for an election in progress, or [after a failed one](bug-failing-openings-starve-appends.md) for one commit. The old writer's appends then get `fenced`, or resume if the opening fails or is
 cancelled. The tester's successor now appends within a second.
 
 The libraries first send `previous_term = 0`, which is meant to fail. An election for it would discard the old writer's buffer, and a standby that polls would do so

@@ -69,6 +69,9 @@ pub(crate) struct TimelineQueue<W> {
     /// The `Open` requests, each with its `previous_term`. They precede all appends, because the backlog
     /// of a writer must not delay its successor.
     open_requests: VecDeque<(Option<Term>, W)>,
+    /// Whether the election of an `Open` request has ended without an opening since the appends last
+    /// made progress. The next one waits for that progress, so that failing requests cannot starve them.
+    has_failed_opening: bool,
     /// The appends that are in the writer, and end at the opening's `end_lsn`.
     submitted: VecDeque<Entry<W>>,
     /// The appends that wait for a slow read, which may need the object store. Those of other calls
@@ -96,6 +99,7 @@ impl<W> TimelineQueue<W> {
             opening: Opening::Closed,
             known_term: Term(0),
             open_requests: VecDeque::new(),
+            has_failed_opening: false,
             submitted: VecDeque::new(),
             deferred: VecDeque::new(),
             deferred_call_ids: FxHashSet::default(),
@@ -108,10 +112,11 @@ impl<W> TimelineQueue<W> {
     }
 
     pub(crate) fn has_requests(&self) -> bool {
-        !(self.submitted.is_empty()
-            && self.waiting.is_empty()
-            && self.deferred.is_empty()
-            && self.open_requests.is_empty())
+        self.has_appends() || !self.open_requests.is_empty()
+    }
+
+    fn has_appends(&self) -> bool {
+        !(self.submitted.is_empty() && self.waiting.is_empty() && self.deferred.is_empty())
     }
 
     pub(crate) fn is_unused(&self) -> bool {
@@ -150,6 +155,13 @@ impl<W> TimelineQueue<W> {
     /// A cancelled request ends its election, which could interrupt its client at another gateway.
     pub(crate) fn start_requests<D: Driver<Waiter = W>>(&mut self, driver: &mut D) -> bool {
         self.start_open_requests(driver);
+        let has_capacity = self.start_appends(driver);
+        // The end of an append can release an `Open` request.
+        self.start_open_requests(driver);
+        has_capacity
+    }
+
+    fn start_appends<D: Driver<Waiter = W>>(&mut self, driver: &mut D) -> bool {
         while let Some(entry) = self.waiting.front() {
             if driver.is_cancelled(&entry.waiter) {
                 self.waiting.pop_front();
@@ -180,11 +192,13 @@ impl<W> TimelineQueue<W> {
     }
 
     fn start_open_requests(&mut self, driver: &mut impl Driver<Waiter = W>) {
+        self.has_failed_opening &= self.has_appends();
         while let Some((previous_term, waiter)) = self.open_requests.front() {
             if driver.is_cancelled(waiter) {
                 self.open_requests.pop_front();
                 if let Opening::Electing(Delegation::Open | Delegation::OpenAfter(_)) = self.opening
                 {
+                    self.has_failed_opening = self.has_appends();
                     self.close_opening(driver);
                 }
                 continue;
@@ -196,6 +210,7 @@ impl<W> TimelineQueue<W> {
                     let error = WriterError::Fenced { term: writer_term };
                     self.finish_open_request(driver, Err(Rejection::Writer(error)));
                 }
+                _ if self.has_failed_opening => break,
                 (_, term) => self
                     .start_election(driver, term.map_or(Delegation::Open, Delegation::OpenAfter)),
             }
@@ -389,6 +404,7 @@ impl<W> TimelineQueue<W> {
                 Opening::Open { commit_lsn, .. },
             ) => {
                 (*commit_lsn, self.progress_time) = (new_lsn, now);
+                self.has_failed_opening = false;
                 self.acknowledge_appends(driver, new_lsn);
             }
             (WriterEvent::Failed(WriterError::Interrupted { term }), _) if !self.is_interrupted => {
@@ -427,6 +443,7 @@ impl<W> TimelineQueue<W> {
         result: Result<Reply, Rejection<D::Error>>,
     ) {
         let entry = self.waiting.pop_front().expect("the append is queued");
+        self.has_failed_opening = false;
         self.answer_request(driver, entry.waiter, result);
     }
 
@@ -460,6 +477,7 @@ impl<W> TimelineQueue<W> {
         rejection: &Rejection<D::Error>,
         is_affected: impl Fn(&D, &Entry<W>) -> bool,
     ) {
+        self.has_failed_opening = false;
         for entry in std::mem::take(&mut self.waiting) {
             if is_affected(driver, &entry) {
                 driver.send_result(self.id, entry.waiter, Err(rejection.clone()));
@@ -478,6 +496,7 @@ impl<W> TimelineQueue<W> {
         match self.opening {
             Opening::Closed => {}
             Opening::Electing(Delegation::Open | Delegation::OpenAfter(_)) => {
+                self.has_failed_opening = self.has_appends();
                 self.finish_open_request(driver, Err(rejection.clone()));
             }
             Opening::Electing(Delegation::Resume(writer_term))

@@ -350,6 +350,62 @@ fn appends_resume_after_a_failed_or_cancelled_opening() {
 }
 
 #[test]
+fn append_commits_between_failing_openings() {
+    let unknown_term = Term(u32::MAX.into());
+    for (term, error) in [
+        (Term(0), Some(WriterError::Fenced { term: TERM })),
+        (
+            unknown_term,
+            Some(WriterError::UnknownTerm { term: unknown_term }),
+        ),
+        (TERM, None),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.request_opening(1, Some(term));
+        fixture.append_data(2, 0, "a");
+        fixture.append_data(3, 1, "b");
+        fixture.request_opening(4, Some(term));
+        fixture.request_opening(5, None);
+        let actions = if let Some(error) = error {
+            fixture.handle_event(WriterEvent::Failed(error))
+        } else {
+            fixture.driver.cancelled_ids.push(1);
+            fixture.advance_time(Duration::ZERO)
+        };
+        assert!(actions.ends_with(&[Action::Close, RESUME]), "{actions:?}");
+        let appends = ["a", "b"].map(|data| Action::Append(data.into()));
+        assert!(fixture.finish_election(Term(6), 0).ends_with(&appends));
+        // The next opening waits for one commit, and not for the backlog.
+        let delegation = match term {
+            Term(0) => Delegation::Open,
+            _ => Delegation::OpenAfter(term),
+        };
+        assert_eq!(
+            fixture.commit_log(1),
+            [build_commit(2), Action::Close, Action::Open(delegation)]
+        );
+    }
+}
+
+#[test]
+fn opening_after_a_failed_one_starts_once_the_append_has_ended_without_a_commit() {
+    for is_cancelled in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.request_opening(1, Some(Term(0)));
+        fixture.append_data(2, 9, "a");
+        fixture.request_opening(3, None);
+        fixture.handle_event(WriterEvent::Failed(WriterError::Fenced { term: TERM }));
+        fixture
+            .driver
+            .cancelled_ids
+            .extend(is_cancelled.then_some(2));
+        let actions = fixture.finish_election(Term(6), 0);
+        let expected = [Action::Close, Action::Open(Delegation::Open)];
+        assert!(actions.ends_with(&expected), "{actions:?}");
+    }
+}
+
+#[test]
 fn cancelled_append_ends_its_resumption_and_no_opening() {
     let mut fixture = Fixture::new();
     fixture.append_data(1, 0, "a");
