@@ -18,8 +18,8 @@ without records, and saves its name in `wal_consistency_checking`. PostgreSQL re
 |---|---|
 | `session_preload_libraries` | Argued. The saved line would hide each later change of a setting that operators use. |
 | `default_transaction_read_only`, which the module overrides | Argued. `BEGIN READ WRITE` passes it, and the override would hide the settings of roles. |
-| **`wal_consistency_checking`** | Built. Only developers set it, and their value is kept. |
+| **`wal_consistency_checking`** | Built. Only developers set it, and [their value in that file](bug-saved-consistency-checking-stays.md) is kept. |
 
-**Its cost.** A copy without walbroker, and a return to the module of 0.6.0, must remove that line too. A restart that clears both settings still drops the protection.
+**Its cost.** A copy without walbroker, and a return to the module of 0.6.0, must remove that line too. A restart that clears both settings still drops the protection, so [`RESET ALL` is refused](bug-reset-all-drops-module.md).
 
 **Tests.** `postgres::module::server_does_not_start_without_the_module`, and `commit_waits_after_a_restart_has_dropped_the_module`, which first removes the second line.

@@ -46,6 +46,8 @@ pub(crate) const DB_IN_ARCHIVE_RECOVERY: c_int = 5;
 pub(crate) const CONTROL_CHECKPOINT_OFFSET: usize = 32;
 
 pub(crate) const OAT_FUNCTION_EXECUTE: c_int = 4;
+pub(crate) const PARAMETER_ACL_RELATION_ID: u32 = 6243;
+pub(crate) const ACL_ALTER_SYSTEM: c_int = 1 << 13;
 
 pub(crate) const RM_XLOG_ID: u8 = 0;
 pub(crate) const RM_XACT_ID: usize = 1;
@@ -64,6 +66,8 @@ pub(crate) type ProcessUtility =
     unsafe extern "C" fn(Pointer, *const c_char, bool, c_int, Pointer, Pointer, Pointer, Pointer);
 
 pub(crate) type ObjectAccess = unsafe extern "C" fn(c_int, u32, u32, c_int, Pointer);
+
+pub(crate) type NamedObjectAccess = unsafe extern "C" fn(c_int, u32, *const c_char, c_int, Pointer);
 
 /// `ExecutorCheckPerms_hook_type`. Version 15 has only two arguments, so a hook forwards them as registers.
 pub(crate) type CheckPermissions = unsafe extern "C" fn(usize, usize, usize) -> bool;
@@ -170,6 +174,7 @@ unsafe extern "C" {
     pub(crate) static mut am_walsender: bool;
     pub(crate) static mut max_wal_senders: c_int;
     pub(crate) static mut object_access_hook: Option<ObjectAccess>;
+    pub(crate) static mut object_access_hook_str: Option<NamedObjectAccess>;
     pub(crate) static mut proc_exit_inprogress: bool;
     pub(crate) static mut process_shared_preload_libraries_in_progress: bool;
     pub(crate) static mut shmem_startup_hook: Option<unsafe extern "C" fn()>;

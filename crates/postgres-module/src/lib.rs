@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `synchronous_standby_names`, also after a reload | It is fixed at `walbroker`, and saved for a start without the module. |
 //! | A restart that drops the module | The server does not start. |
+//! | `ALTER SYSTEM RESET ALL` | It is refused if it would remove a saved setting. |
 //! | Another standby with that name | Its connection is refused. |
 //! | `synchronous_commit = local` or `off`, `max_wal_senders = 0` | The commit fails, and rolls back. |
 //! | A cancel request or a timeout | It is deferred until the commit has ended. |
@@ -110,6 +111,7 @@ unsafe extern "C" fn initialize_module() {
         functions::install_hook();
         reads::install_hooks();
         promotion::install_hook();
+        saved_settings::install_hook();
         start_record::request_start_record();
         if Path::new(promotion::STANDBY_SIGNAL_FILE).exists() {
             old_slots::register_worker();

@@ -1,7 +1,7 @@
 //! Makes commits wait for walbroker, also after a restart that has dropped this module.
 
 use crate::ffi::{self, get_setting, report_message};
-use crate::saved_settings::save_setting;
+use crate::saved_settings::{read_saved_setting, save_setting};
 use crate::{STANDBY_NAME, override_setting};
 
 /// Fixes `synchronous_standby_names` until the server stops, and saves it if the configuration differs.
@@ -16,7 +16,11 @@ pub(crate) unsafe fn set_standby_name() {
                 c"Commits wait for no other standby. Remove the setting.",
             );
         }
-        if !is_configured && save_setting("synchronous_standby_names", "walbroker").is_err() {
+        // The server's command line can override the saved value.
+        if !is_configured
+            && !is_standby_name_saved()
+            && save_setting("synchronous_standby_names", "walbroker").is_err()
+        {
             report_message(
                 ffi::FATAL,
                 c"walbroker cannot add synchronous_standby_names to postgresql.auto.conf",
@@ -25,4 +29,8 @@ pub(crate) unsafe fn set_standby_name() {
         }
         override_setting(c"synchronous_standby_names", STANDBY_NAME);
     }
+}
+
+pub(crate) fn is_standby_name_saved() -> bool {
+    read_saved_setting("synchronous_standby_names").is_some_and(|names| names == "walbroker")
 }

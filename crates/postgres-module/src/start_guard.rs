@@ -7,7 +7,7 @@ use std::ffi::CStr;
 use std::ptr::null_mut;
 
 use crate::ffi::{self, Pointer, ResourceManager, get_setting, report_message};
-use crate::saved_settings::save_setting;
+use crate::saved_settings::{read_saved_setting, save_setting};
 
 /// PostgreSQL's refusal quotes it, so it states the remedy.
 const MANAGER_NAME: &CStr = c"walbroker_must_be_in_shared_preload_libraries";
@@ -28,14 +28,22 @@ pub(crate) unsafe fn register_resource_manager() {
 /// The setting accepts only managers that have this function.
 extern "C" fn mask_page(_page: Pointer, _block_number: u32) {}
 
+pub(crate) fn is_start_guard_saved() -> bool {
+    read_saved_setting("wal_consistency_checking")
+        .is_some_and(|managers| managers.contains(&*MANAGER_NAME.to_string_lossy()))
+}
+
 /// Adds the resource manager to `wal_consistency_checking` for the next start.
 pub(crate) unsafe fn save_start_guard() {
     let name = MANAGER_NAME.to_string_lossy();
     let managers = unsafe { get_setting(c"wal_consistency_checking") }.to_string_lossy();
-    let value = match managers.trim() {
-        "" => name.into_owned(),
-        managers if managers.contains(&*name) => return,
-        managers => format!("{},{name}", managers.replace('\'', "''")),
+    if managers.contains(&*name) || is_start_guard_saved() {
+        return;
+    }
+    // A copy of a value from another file, or from the command line, would outlast its removal there.
+    let value = match read_saved_setting("wal_consistency_checking") {
+        Some(managers) if !managers.is_empty() => format!("{managers},{name}"),
+        _ => name.into_owned(),
     };
     if save_setting("wal_consistency_checking", &value).is_err() {
         unsafe {

@@ -17,6 +17,8 @@ use crate::support::{TIMEOUT, expect_failure, wait_until};
 
 const INSERT: &str = "INSERT INTO transfers VALUES (0, 0, 0)";
 
+const MANAGER_NAME: &str = "walbroker_must_be_in_shared_preload_libraries";
+
 const CREATE_TABLE: &str = "CREATE TABLE refused ()";
 
 const WAITING_COMMITS: &str = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
@@ -622,7 +624,6 @@ async fn commit_of_nextval_waits_although_an_earlier_record_covers_its_value() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn server_does_not_start_without_the_module() {
-    const MANAGER_NAME: &str = "walbroker_must_be_in_shared_preload_libraries";
     let mut fixture = Fixture::start().await;
     let primary = &mut fixture.primary;
     for managers in ["", "heap"] {
@@ -643,6 +644,54 @@ async fn server_does_not_start_without_the_module() {
         assert_eq!(setting.unwrap(), expected.trim_start_matches(','));
     }
     fixture.insert_rows(1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn reset_all_removes_no_setting_that_the_module_has_saved() {
+    const RESET_ALL: &str = "ALTER SYSTEM RESET ALL";
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    primary.run_query("RESET ALL").await.unwrap();
+    let names = ["synchronous_standby_names", "wal_consistency_checking"];
+    for reset_name in names {
+        for name in [None, Some(reset_name)] {
+            if let Some(name) = name {
+                let sql = format!("ALTER SYSTEM RESET {name}");
+                primary.run_query(&sql).await.unwrap();
+            }
+            let error = primary.run_query(RESET_ALL).await.unwrap_err();
+            assert!(format!("{error:#}").contains("would remove"), "{error:#}");
+        }
+        crash_and_restart(&mut primary).await;
+    }
+
+    let settings = format!(
+        "synchronous_standby_names = 'walbroker'\nwal_consistency_checking = '{MANAGER_NAME}'"
+    );
+    for name in names {
+        let sql = format!("ALTER SYSTEM RESET {name}");
+        primary.run_query(&sql).await.unwrap();
+    }
+    restart_with_settings(&mut primary, &settings).await;
+    primary.run_query(RESET_ALL).await.unwrap();
+    primary.stop_server(Signal::QUIT).await.unwrap();
+    (primary.append_settings("shared_preload_libraries = ''")).unwrap();
+    expect_failure(primary.build_command("postgres"), MANAGER_NAME).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn consistency_checking_ends_with_its_removal_from_the_configuration() {
+    let mut fixture = Fixture::start().await;
+    let primary = &mut fixture.primary;
+    let sql = "ALTER SYSTEM RESET wal_consistency_checking";
+    primary.run_query(sql).await.unwrap();
+    for (managers, expected) in [("all", "all"), ("", MANAGER_NAME)] {
+        restart_with_settings(primary, &format!("wal_consistency_checking = '{managers}'")).await;
+        let setting = primary.run_query("SHOW wal_consistency_checking").await;
+        assert_eq!(setting.unwrap(), expected);
+    }
 }
 
 #[tokio::test]
