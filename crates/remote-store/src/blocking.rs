@@ -21,7 +21,11 @@ pub async fn run_work<T: Send + 'static>(
 pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    match tokio::task::spawn_blocking(work).await {
+    join_task(tokio::task::spawn_blocking(work)).await
+}
+
+pub(crate) async fn join_task<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and drops the calling task next.

@@ -38,6 +38,7 @@ cfg_if::cfg_if! {
     if #[cfg(feature = "store")] {
         mod absence;
         mod adoption;
+        mod background;
         mod blocks;
         pub mod checkpoints;
         mod connections;

@@ -14,6 +14,7 @@ use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{Lsn, SegmentIndex, SegmentSize, TimelineId};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::background::run_background;
 use crate::blocking::run_blocking;
 use crate::keys::{format_checksums_key, format_segment_key};
 use crate::retry::retry_corrupt_read;
@@ -127,7 +128,7 @@ impl EncodedSegment {
     /// Like [`Self::from_log`], but compresses `data` if that saves an eighth. Release 0.5.0 cannot read
     /// the result.
     pub async fn compress_log(data: Bytes) -> Result<Self, StoreError> {
-        run_blocking(move || {
+        run_background(move || {
             let segment = Self::from_log(data)?;
             let object = compress_segment(segment.size, &segment.object).unwrap_or(segment.object);
             Ok(Self { object, ..segment })

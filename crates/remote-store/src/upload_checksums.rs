@@ -20,7 +20,7 @@ use object_store::client::{
 };
 use object_store::{ClientOptions, CredentialProvider};
 
-use crate::blocking::run_blocking;
+use crate::background::run_background;
 use crate::connections::ConnectionPools;
 
 /// MD5 takes 0.1 ms for this size. A larger body would delay the other tasks of the caller's thread.
@@ -79,7 +79,7 @@ impl Md5Signer {
         let digest = if body.len() <= MAX_INLINE_BYTES {
             Md5::digest(body)
         } else {
-            run_blocking(move || Md5::digest(body)).await
+            run_background(move || Md5::digest(body)).await
         };
         let value = HeaderValue::try_from(BASE64_STANDARD.encode(digest));
         let headers = request.headers_mut();

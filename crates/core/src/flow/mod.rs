@@ -11,3 +11,8 @@ pub use self::memory::{Account, MemoryBudget, MemoryOwner, Reservation};
 pub use self::slack::SlackLimiter;
 pub use self::tenant_usage::TenantUsage;
 pub use self::token_bucket::TokenBucket;
+
+/// How far the nice value of a thread for background work exceeds that of its process. The thread gets a
+/// third of an event loop's share of a busy core, which suffices also beside other programs. See
+/// `journal/thread-priority.md`.
+pub const BACKGROUND_NICE_INCREMENT: i32 = 5;
