@@ -32,29 +32,6 @@ impl CommitSamples {
         }
     }
 
-    /// Like [`Self::add_sample`], but extends the timeline's sample at `index` if both only advance.
-    /// The driver gives them one date, and each sample costs it a cache miss. It updates `index`.
-    fn merge_sample(
-        &mut self,
-        index: &mut u32,
-        timeline: TimelineId,
-        previous_bounds: CommitBounds,
-        bounds: CommitBounds,
-    ) {
-        let Some(samples) = &mut self.samples else {
-            return;
-        };
-        if let Some(last) = samples.get_mut(*index as usize)
-            && (last.timeline, last.bounds) == (timeline, previous_bounds)
-            && is_advance(last.previous_bounds, previous_bounds)
-            && is_advance(previous_bounds, bounds)
-        {
-            return last.bounds = bounds;
-        }
-        *index = samples.len() as u32;
-        self.add_sample(timeline, previous_bounds, bounds);
-    }
-
     /// Dates a new timeline, which proves that the log below a branch's fork was committed.
     pub(crate) fn sample_creation(&mut self, spec: &TimelineSpec) {
         if spec.start_lsn > Lsn(0) && spec.membership.replacement.is_none() {
@@ -62,12 +39,6 @@ impl CommitSamples {
             self.add_sample(spec.id, previous_bounds, bounds);
         }
     }
-}
-
-/// Excludes truncations, repairs, and the bounds of an unverified or removed replica.
-fn is_advance(earlier: CommitBounds, later: CommitBounds) -> bool {
-    earlier.commit_lsn <= later.commit_lsn
-        && (earlier.end_lsn..CommitBounds::UNKNOWN_END).contains(&later.end_lsn)
 }
 
 fn to_idle_bounds(lsn: Lsn) -> CommitBounds {
@@ -79,8 +50,7 @@ fn to_idle_bounds(lsn: Lsn) -> CommitBounds {
 
 impl Replica {
     /// Records that bytes can now be acknowledged without this node, which may become a member again.
-    pub(crate) fn sample_removal(&mut self, context: &mut Context) {
-        self.sample_index = u32::MAX;
+    pub(crate) fn sample_removal(&self, context: &mut Context) {
         let bounds = CommitBounds {
             end_lsn: CommitBounds::UNKNOWN_END,
             ..self.sampled_bounds
@@ -109,8 +79,7 @@ impl Replica {
             || (previous_bounds.end_lsn == CommitBounds::UNKNOWN_END
                 && bounds.end_lsn == previous_bounds.commit_lsn);
         if !is_unchanged {
-            let index = &mut self.sample_index;
-            (context.commit_samples).merge_sample(index, self.spec.id, previous_bounds, bounds);
+            (context.commit_samples).add_sample(self.spec.id, previous_bounds, bounds);
         }
     }
 }
@@ -135,48 +104,5 @@ impl LogNode {
     /// Returns whether a repair since the last call has invalidated the samples so far.
     pub fn take_repair_flag(&mut self) -> bool {
         std::mem::take(&mut self.context.commit_samples.has_repair)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const UNKNOWN_END: u64 = CommitBounds::UNKNOWN_END.0;
-
-    /// Returns the `(commit_lsn, end_lsn)` of the samples that `steps` leave for each of two timelines.
-    fn merge_steps(steps: &[(u64, u64)]) -> Vec<(u64, u64)> {
-        let to_bounds = |(commit_lsn, end_lsn)| CommitBounds {
-            commit_lsn: Lsn(commit_lsn),
-            end_lsn: Lsn(end_lsn),
-        };
-        let (mut samples, mut indexes) = (CommitSamples::default(), [0; 2]);
-        samples.samples = Some(Vec::new());
-        for pair in steps.windows(2) {
-            for (id, index) in (1..).zip(&mut indexes) {
-                samples.merge_sample(index, id.into(), to_bounds(pair[0]), to_bounds(pair[1]));
-            }
-        }
-        let mut previous_bounds = to_bounds(steps[0]);
-        let pairs = samples.samples.as_ref().unwrap().chunks(2);
-        Vec::from_iter(pairs.map(|pair| {
-            assert_eq!([pair[0].timeline, pair[1].timeline], [1.into(), 2.into()]);
-            assert_eq!(pair[0].bounds, pair[1].bounds);
-            assert_eq!(pair[0].previous_bounds, previous_bounds);
-            previous_bounds = pair[0].bounds;
-            (previous_bounds.commit_lsn.0, previous_bounds.end_lsn.0)
-        }))
-    }
-
-    #[test]
-    fn only_advances_of_one_timeline_share_a_sample() {
-        assert_eq!(merge_steps(&[(0, 0), (0, 5), (5, 5), (5, 9)]), [(5, 9)]);
-        for steps in [
-            [(0, 0), (0, 9), (0, 4), (4, 4)],
-            [(0, 0), (0, 4), (0, UNKNOWN_END), (4, 4)],
-            [(0, 0), (4, 4), (2, 4), (4, 4)],
-        ] {
-            assert_eq!(merge_steps(&steps), steps[1..]);
-        }
     }
 }

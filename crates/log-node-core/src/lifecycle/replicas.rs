@@ -124,7 +124,6 @@ impl Replica {
                 lsn: witnessed_lsn,
             },
             saved_commit_lsn: acceptor.commit_lsn,
-            sample_index: u32::MAX,
             sampled_bounds: CommitBounds {
                 commit_lsn: acceptor.commit_lsn,
                 end_lsn: metadata

@@ -52,8 +52,6 @@ pub(crate) struct Replica {
     pub(crate) saved_commit_lsn: Lsn,
     /// Those of the last [`walbroker_core::progress::CommitSample`].
     pub(crate) sampled_bounds: walbroker_core::progress::CommitBounds,
-    /// Where that sample is among those that the driver has yet to take, if it is there.
-    pub(crate) sample_index: u32,
     /// Whether the timeline is in [`Context::commit_saves`].
     pub(crate) is_save_scheduled: bool,
     pub(crate) observed_commit: ObservedCommit,
