@@ -22,8 +22,10 @@ use walbroker_log_node_core::*;
 /// The share of the timelines, their share of the appends, and the Zipf exponent of each class.
 const CLASSES: [(f64, f64, f64); 2] = [(0.91, 0.3, 0.4), (0.09, 0.7, 0.8)];
 const STEP_INTERVAL: Duration = Duration::from_millis(2);
-/// Short enough for no timeline to complete a segment.
-const RECORD: &[u8] = &[0; 32];
+const STALL_PERIOD_MILLIS: u128 = 2000;
+/// Together they limit the consumer's rate after a stall.
+const CREDIT_INTERVAL_MILLIS: u128 = 20;
+const MAX_CREDIT_BYTES: u64 = 2 << 20;
 const NODE: NodeId = NodeId(0);
 const WRITER: SessionId = SessionId(0);
 const CONSUMER: SessionId = SessionId(1);
@@ -46,6 +48,12 @@ struct Arguments {
     /// Simulated seconds.
     #[arg(long, default_value_t = 12)]
     seconds: u32,
+    /// The default is short enough for no timeline to complete a segment.
+    #[arg(long, default_value_t = 32)]
+    record_bytes: usize,
+    /// How long the consumer returns no credit, every two seconds.
+    #[arg(long, default_value_t = 0)]
+    stall_millis: u128,
 
     /// Passed by cargo.
     #[arg(long, hide = true)]
@@ -64,6 +72,8 @@ struct Driver {
     reports: Vec<Report>,
     streamed_bytes: u64,
     uncredited_bytes: u64,
+    record: Bytes,
+    stall_millis: u128,
 }
 
 fn measure_cpu_time() -> Duration {
@@ -73,7 +83,8 @@ fn measure_cpu_time() -> Duration {
 }
 
 impl Driver {
-    fn start(timeline_count: u32) -> Self {
+    fn start(arguments: &Arguments) -> Self {
+        let timeline_count = arguments.timelines;
         let mut catalog = build_catalog(3, 3, 1, timeline_count.into());
         catalog
             .apply_changes([Change::AdvanceGeneration(NODE)])
@@ -124,6 +135,8 @@ impl Driver {
             reports: Vec::new(),
             streamed_bytes: 0,
             uncredited_bytes: 0,
+            record: Bytes::from_static(vec![0; arguments.record_bytes].leak()),
+            stall_millis: arguments.stall_millis,
         }
     }
 
@@ -189,18 +202,16 @@ impl Driver {
 
     /// Runs one iteration of the event loop after its requests.
     fn finish_step(&mut self) {
-        let (timeline, byte_count) = (
-            TimelineId::default(),
-            std::mem::take(&mut self.uncredited_bytes),
-        );
-        self.send_requests(
-            CONSUMER,
-            vec![Request {
-                timeline,
-                body: RequestBody::Credit(byte_count),
-            }],
-        );
+        let phase_millis = (self.now - Instant::ZERO).as_millis() % STALL_PERIOD_MILLIS;
+        if phase_millis >= self.stall_millis && phase_millis.is_multiple_of(CREDIT_INTERVAL_MILLIS)
+        {
+            let byte_count = self.uncredited_bytes.min(MAX_CREDIT_BYTES);
+            self.uncredited_bytes -= byte_count;
+            let (timeline, body) = (TimelineId::default(), RequestBody::Credit(byte_count));
+            self.send_requests(CONSUMER, vec![Request { timeline, body }]);
+        }
         self.now = self.now + STEP_INTERVAL;
+        self.node.start_iteration(self.now);
         if (self.now - Instant::ZERO)
             .as_millis()
             .is_multiple_of(TICK_INTERVAL.as_millis())
@@ -219,6 +230,16 @@ impl Driver {
                 Vec::from_iter(std::iter::from_fn(|| node.poll_responses())),
             )
         });
+        self.node.release_read_backlogs(|_| false);
+        for action in &actions {
+            if let Action::Read { task, plan } = action {
+                let (task, data) = (*task, vec![0; plan.get_byte_count() as usize]);
+                let result = Ok(data.into());
+                self.time_phase("reads", |node, now| {
+                    node.handle_completion(now, Completion::Read { task, result })
+                });
+            }
+        }
         for peer in [NodeId(1), NodeId(2)] {
             self.reports
                 .extend(actions.iter().filter_map(|action| match *action {
@@ -270,8 +291,8 @@ impl Driver {
             let lsn = end_lsns
                 .entry(timeline)
                 .or_insert(self.commit_lsns[timeline.low as usize]);
-            requests.push_back(build_append(timeline, *lsn, Bytes::from_static(RECORD)));
-            *lsn = *lsn + RECORD.len() as u64;
+            requests.push_back(build_append(timeline, *lsn, self.record.clone()));
+            *lsn = *lsn + self.record.len() as u64;
         }
         for timeline in self.acknowledged_timelines.drain(..) {
             if !end_lsns.contains_key(&timeline) {
@@ -301,7 +322,7 @@ fn main() {
     let timelines = Vec::from_iter((1..=weights.len() as u128).map(TimelineId::from));
     let indexes = WeightedIndex::new(weights).expect("the weights are positive");
 
-    let mut driver = Driver::start(arguments.timelines);
+    let mut driver = Driver::start(&arguments);
     for chunk in timelines.chunks(1000) {
         driver.open_timelines(chunk);
         driver.finish_step();
@@ -320,7 +341,7 @@ fn main() {
     let append_count = u64::from(step_count) * u64::from(step_size);
     assert_eq!(
         driver.streamed_bytes,
-        append_count * RECORD.len() as u64,
+        append_count * arguments.record_bytes as u64,
         "the stream is incomplete"
     );
     let total = ("total", driver.durations.values().sum());

@@ -18,6 +18,7 @@ use walbroker_core::{Instant, Lsn, StreamEpoch, Term, TimelineId};
 
 use crate::SessionId;
 use crate::context::Context;
+use crate::sessions::Session;
 
 /// Larger messages leave half of a session's window to smaller ones, so that timelines that are
 /// catching up cannot delay the live ones on the same session.
@@ -350,6 +351,27 @@ impl Streams {
         (stream.flow != Flow::Reading).then_some(stream.next_lsn)
     }
 
+    /// Does what [`Self::reserve_range`] would, and returns true, if the stream at `index` need not know
+    /// whether `uncached` is cached: the cache could only lengthen that range, which already lacks credit.
+    pub(super) fn wait_for_credit(
+        &mut self,
+        context: &mut Context,
+        timeline: TimelineId,
+        index: usize,
+        uncached: &StreamRange,
+    ) -> bool {
+        let stream = &mut self.streams[index];
+        if !stream.may_skip()
+            && !uncached.range.is_empty()
+            && let Some(session) = context.sessions.get_session_mut(stream.session)
+            && !has_credit(session, uncached)
+        {
+            stream.await_credit(session, timeline);
+            return true;
+        }
+        false
+    }
+
     /// Reserves credit for `next`, which the caller then reads and passes to [`Self::send_data`].
     /// Returns `None` if the stream at `index` must wait, or has sent a notice instead.
     pub(crate) fn reserve_range(
@@ -362,16 +384,8 @@ impl Streams {
         let stream = &mut self.streams[index];
         let session = context.sessions.get_session_mut(stream.session)?;
         let byte_count = next.range.end - next.range.start;
-        let reserved_bytes = if next.needs_store {
-            STREAM_WINDOW_BYTES / 2
-        } else if byte_count > MAX_LIVE_MESSAGE_BYTES {
-            STREAM_WINDOW_BYTES / 2 - session.store_credit_bytes.min(MAX_BORROWED_BYTES)
-        } else {
-            0
-        };
-        let has_credit = session.credit_bytes >= byte_count + reserved_bytes;
-        let may_skip = stream.max_copy_rate.is_some() || stream.kind.is_read_only();
-        if may_skip && stream.next_lsn >= stream.resend_lsn {
+        let has_credit = has_credit(session, next);
+        if stream.may_skip() {
             let is_within_rate = stream.max_copy_rate.is_none_or(|rate| {
                 stream.charge_bytes(context.now, header.commit_lsn - stream.next_lsn, rate)
             });
@@ -385,9 +399,7 @@ impl Streams {
             return None;
         }
         if !has_credit {
-            if std::mem::replace(&mut stream.flow, Flow::AwaitingCredit) == Flow::Idle {
-                session.waiting_streams.push(header.timeline);
-            }
+            stream.await_credit(session, header.timeline);
             return None;
         }
         session.credit_bytes -= byte_count;
@@ -427,7 +439,31 @@ impl Streams {
     }
 }
 
+fn has_credit(session: &Session, next: &StreamRange) -> bool {
+    let byte_count = next.range.end - next.range.start;
+    let reserved_bytes = if next.needs_store {
+        STREAM_WINDOW_BYTES / 2
+    } else if byte_count > MAX_LIVE_MESSAGE_BYTES {
+        STREAM_WINDOW_BYTES / 2 - session.store_credit_bytes.min(MAX_BORROWED_BYTES)
+    } else {
+        0
+    };
+    session.credit_bytes >= byte_count + reserved_bytes
+}
+
 impl Stream {
+    /// Returns whether a notice may replace the next bytes.
+    fn may_skip(&self) -> bool {
+        (self.max_copy_rate.is_some() || self.kind.is_read_only())
+            && self.next_lsn >= self.resend_lsn
+    }
+
+    fn await_credit(&mut self, session: &mut Session, timeline: TimelineId) {
+        if std::mem::replace(&mut self.flow, Flow::AwaitingCredit) == Flow::Idle {
+            session.waiting_streams.push(timeline);
+        }
+    }
+
     /// Returns whether the timeline's recent bytes are within `rate`. Skipped bytes count too, so a
     /// timeline above the rate gets no copies at all.
     fn charge_bytes(&mut self, now: Instant, byte_count: u64, rate: u32) -> bool {

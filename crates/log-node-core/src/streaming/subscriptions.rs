@@ -144,10 +144,8 @@ impl Replica {
         for index in 0..self.streams.get_count() {
             while let Some(lsn) = self.streams.get_next_lsn(index)
                 && lsn < self.acceptor.commit_lsn
-                && let (header, next) = (
-                    self.get_stream_header(),
-                    self.find_stream_range(context, lsn),
-                )
+                && let Some(next) = self.find_stream_range(context, index, lsn)
+                && let header = self.get_stream_header()
                 && let Some((session, epoch)) =
                     self.streams.reserve_range(context, header, index, &next)
             {
@@ -171,18 +169,27 @@ impl Replica {
     }
 
     /// Cached bytes need not wait for this replica's disk: they are committed, so a quorum has them.
-    fn find_stream_range(&self, context: &Context, lsn: Lsn) -> StreamRange {
-        let is_cached = self.log.is_cached(context, lsn);
-        let end_lsn = if is_cached {
-            self.acceptor.commit_lsn
-        } else {
-            self.get_readable_lsn()
-        };
-        StreamRange {
-            range: self.limit_range(lsn..end_lsn, u64::MAX),
-            is_cached,
+    /// Returns `None` if the stream at `index` waits for credit.
+    fn find_stream_range(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        lsn: Lsn,
+    ) -> Option<StreamRange> {
+        let mut next = StreamRange {
+            range: self.limit_range(lsn..self.get_readable_lsn(), u64::MAX),
+            is_cached: false,
             needs_store: self.needs_store(context, lsn),
+        };
+        // The search of the cache costs a miss for each append by which the stream lags, up to hundreds.
+        if (self.streams).wait_for_credit(context, self.spec.id, index, &next) {
+            return None;
         }
+        if self.log.is_cached(context, lsn) {
+            next.range = self.limit_range(lsn..self.acceptor.commit_lsn, u64::MAX);
+            next.is_cached = true;
+        }
+        Some(next)
     }
 
     fn get_stream_header(&self) -> StreamHeader {
