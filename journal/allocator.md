@@ -176,3 +176,19 @@ These are single runs. mimalloc was no faster, and had failed the soak, so only 
   A node therefore starts that thread once it has 1 GiB. Such a page server's limits leave more slack than the 60 MiB that the thread costs, if it uses the same 85% of them. That was not measured.
 
 The first two tables precede these changes. The free lists, the thresholds and the periodic `malloc_trim` are deleted. C libraries keep glibc's `malloc`. The build needs `make`. **No soak was run with jemalloc,** and the broker's advice on huge pages was not measured with it.
+
+## A large process keeps its free pages
+
+A log node of the slice had 10,000 page faults a second, and on the region's machines zeroing fresh pages was 7% of a node. It is always above its resident limit of 192 MiB. So it released all
+free memory whenever it grew by a sixteenth over its lowest size, which each checkpoint's buffers exceed. Without jemalloc's thread, every free range of 2 MiB was released at once, too.
+
+From 192 MiB above its limit, or from 1 GiB, a process now starts that thread, keeps free pages for 10 s, and purges only above the recent peak of its used memory plus a sixth. Smaller processes behave as before.
+
+| One node of the slice, in separate runs on a shared machine | Page faults a second | Resident MiB | The old build in that run |
+|---|---|---|---|
+| Only a decay of 10 s | 11,500 | 414 | 11,500 and 399 |
+| Also no purge, and no threshold for large buffers | 3,200 | 462 | 8,700 and 391 |
+| The peak plus an eighth; plus a quarter | 5,800; 4,100 | 461; 452 | 10,100 and 391 |
+| **The peak plus a sixth**, on two nodes | 3,700, 2,500 | 416, 447 | 10,600 and 401 |
+
+The last three rows include [the reuse of buffers](log-node-overheads.md#each-change). The rule also applies to page servers, which these runs did not measure.
