@@ -76,6 +76,9 @@ pub(crate) struct Disk {
     pub(crate) stall_flag: Arc<AtomicBool>,
     last_write_time: Instant,
     is_last_write_small: bool,
+    /// Whether the loop has written since it last read its sessions. The end of a write can cause the
+    /// next, as in a large catalog change, and a series of inline ones would read none.
+    has_written_inline: bool,
     /// The moving average of the duration of small writes.
     write_duration: Duration,
     shared: Arc<SharedStore>,
@@ -106,6 +109,7 @@ impl Disk {
             stall_flag: Arc::default(),
             last_write_time: Instant::now(),
             is_last_write_small: false,
+            has_written_inline: false,
             write_duration: Duration::ZERO,
             shared,
             budget_bytes,
@@ -122,6 +126,11 @@ impl Disk {
     pub(crate) fn publish_stall(&self, is_writing: bool) {
         let is_stalled = is_writing && self.last_write_time.elapsed() >= HANG_TIMEOUT;
         self.stall_flag.store(is_stalled, Relaxed);
+    }
+
+    /// Records that the loop reads its sessions, which permits one more inline write.
+    pub(crate) fn start_iteration(&mut self) {
+        self.has_written_inline = false;
     }
 
     /// Starts to write, or returns the write if the caller's thread does it at a lower cost.
@@ -143,6 +152,7 @@ impl Disk {
         self.is_last_write_small = byte_count <= MAX_INLINE_BYTES;
         if self.is_last_write_small
             && pause.is_some_and(|pause| self.write_duration <= MAX_INLINE_DURATION.max(pause))
+            && !std::mem::replace(&mut self.has_written_inline, true)
         {
             let shared = self.shared.clone();
             return Some(InlineWrite { shared, operations });
@@ -253,6 +263,47 @@ impl SharedStore {
     fn report_result(&self, result: Option<WriteResult>) {
         if let Some(result) = result {
             _ = self.results.send(result);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_core::{Generation, NodeId};
+    use walbroker_log_store::{LogStoreSettings, OsFileSystem};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn loop_writes_inline_at_most_once_between_two_reads_of_its_sessions() {
+        const BUDGET_BYTES: u64 = 256 << 20;
+        let directory = tempfile::tempdir().unwrap();
+        let settings = LogStoreSettings {
+            data_directory: directory.path().join("data"),
+            runtime_directory: directory.path().join("runtime"),
+            cluster: 1.into(),
+            node: NodeId(1),
+            disk_budget_bytes: BUDGET_BYTES,
+            records_log_end: false,
+            file_system: Arc::new(OsFileSystem),
+        };
+        let detached = DetachedFiles::open(&settings.data_directory).unwrap();
+        let (mut store, _) = LogStore::open(settings).unwrap();
+        store.begin_generation(Generation(1), Vec::new()).unwrap();
+        let mut disk = Disk::start(store, detached, BUDGET_BYTES);
+        let digests = RunningDigests::start(Box::new(|_| None));
+        for _ in 0..2 {
+            disk.start_iteration();
+            for expects_inline in [true, false, false] {
+                let metadata = vec![1].into();
+                let operations = vec![WriteOperation::SetNodeMetadata { metadata }];
+                let write = disk.start_write(operations, &digests, Some(Duration::MAX));
+                assert_eq!(write.is_some(), expects_inline);
+                match write {
+                    Some(write) => write.execute_write().unwrap().unwrap(),
+                    None => disk.wait_for_sync().await.unwrap(),
+                }
+            }
         }
     }
 }

@@ -314,6 +314,7 @@ impl EventLoop {
         while let Some((peer, event)) = self.peers.try_next_event() {
             self.node.handle_link_event(self.clock.now(), peer, event);
         }
+        self.disk.start_iteration();
         self.sessions.start_iteration();
         self.node.start_iteration(self.clock.now());
         self.has_full_session = false;
