@@ -4,6 +4,7 @@
 //! the latest version, so no answer rests on the absence of a batch.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +16,11 @@ use super::{
 };
 use crate::{Archival, Batch, Catalog, Change, Decision, MAX_PROPOSAL_AGE, Proposal};
 
-/// A commit of this size takes under a second, after which callers would turn to another committer.
-const TARGET_CHANGE_COUNT: usize = 200_000;
+/// A commit takes as many changes as the last one would have stored in this time. Every other change
+/// waits for it, and after 1.5 s its caller would turn to another committer, which voids the work.
+const TARGET_DURATION: Duration = Duration::from_millis(500);
+/// The lower limit keeps a slow store, which delays small commits too, from dividing the throughput.
+const CHANGE_COUNT_RANGE: RangeInclusive<usize> = 40_000..=200_000;
 const MAX_SMALL_CHANGE_COUNT: usize = 1024;
 /// A node whose commit has failed, or has taken this long, leaves the next ones to another node.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -99,6 +103,8 @@ pub(super) struct Committer {
     last_win: Option<(CatalogVersion, Instant, Duration)>,
     /// [`ChainLog::contended_version`] at the end of the last pause.
     served_version: CatalogVersion,
+    /// For how many changes the last large commit has had time. See [`TARGET_DURATION`].
+    target_change_count: usize,
     /// The last batch that this process has created without reading it back.
     unread_id: Option<BatchId>,
 }
@@ -201,15 +207,17 @@ impl Committer {
         is_yielding
     }
 
-    /// Takes the oldest large proposals up to [`TARGET_CHANGE_COUNT`], and all small ones.
+    /// Takes the oldest large proposals up to `target_change_count`, and all small ones.
     fn take_waiters(&mut self) -> Vec<Waiter> {
+        let (min_count, max_count) = CHANGE_COUNT_RANGE.into_inner();
+        let target_count = self.target_change_count.clamp(min_count, max_count);
         let mut total_count = 0;
         let is_taken = |waiter: &mut Waiter| {
             let count = waiter.proposal.get_change_count();
             let is_small = count <= MAX_SMALL_CHANGE_COUNT;
             let is_first = total_count == 0;
             total_count += if is_small { 0 } else { count };
-            is_small || is_first || total_count <= TARGET_CHANGE_COUNT
+            is_small || is_first || total_count <= target_count
         };
         self.queue.extract_if(.., is_taken).collect()
     }
@@ -378,6 +386,12 @@ impl Committer {
             Ok(_) if answers.results.is_empty() => return,
             Ok(_) => return self.record_loss(log, answers.version, answers.results),
         }
+        let counts = (answers.results.iter()).map(|(waiter, _)| waiter.proposal.get_change_count());
+        let count: usize = counts.filter(|&count| count > MAX_SMALL_CHANGE_COUNT).sum();
+        if count > 0 {
+            let factor = TARGET_DURATION.div_duration_f64(now - start_time);
+            self.target_change_count = (count as f64 * factor) as usize;
+        }
         self.last_win = Some((answers.version, now, now - start_time));
         if answers.has_unverified_waiter() {
             log.apply_pending_batches(answers.version);
@@ -465,6 +479,7 @@ fn iter_checked_timelines(proposal: &Proposal) -> impl Iterator<Item = TimelineI
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::TimelineRequest;
     use crate::chain::CatalogChain;
     use crate::testing::build_catalog;
 
@@ -516,6 +531,35 @@ mod tests {
             assert_eq!(poll_commit(&mut chain), (true, true));
             assert_eq!(chain.log.contended_version.0 > 0, expects_pause, "{id}");
         }
+    }
+
+    #[test]
+    fn commit_takes_as_many_changes_as_the_last_one_would_have_stored_in_the_target_duration() {
+        const REQUEST_SIZE: usize = 20_000;
+        let mut chain = create_chain();
+        for id in 0..30 {
+            // The duplicate id makes each a refusal, which is cheap to plan.
+            let proposal = Proposal {
+                id,
+                base_version: chain.get_head().get_version(),
+                creations: vec![TimelineRequest::new(1.into()); REQUEST_SIZE],
+                ..Proposal::default()
+            };
+            chain.add_proposal(0, proposal.into());
+        }
+        let mut now = NOW;
+        let request_counts = [250, 10, 1000, 60_000, 500].map(|millis| {
+            chain.poll_actions(now);
+            chain.handle_commit_inputs(now, Some(CommitInputs::default()));
+            let Some(ChainAction::Create { batch, .. }) = chain.log.actions.pop() else {
+                panic!("the commit creates no batch");
+            };
+            now = now + Duration::from_millis(millis);
+            let (count, encoded) = (batch.rejected_request_ids.len(), Default::default());
+            chain.handle_creation(now, Some(StoredBatch { batch, encoded }));
+            count
+        });
+        assert_eq!(request_counts, [2, 4, 10, 5, 2]);
     }
 
     #[test]
