@@ -779,6 +779,34 @@ fn writer_waits_for_an_unverified_replica_until_that_reports_its_verification() 
     assert!(matches!(requests[0].body, RequestBody::Elected(_)));
 }
 
+#[test]
+fn writer_polls_an_unverified_replica_rarely_unless_an_append_is_uncommitted() {
+    let (mut fleet, timeline) = (start_fleet([(1, 0)]), TimelineId::from(0));
+    fleet.run_steps(3000, 0..0);
+    let (mut now, writer) = (fleet.now, &mut fleet.writers[0]);
+    let (mut needs_refusal, mut poll_periods) = (true, Vec::new());
+    for period in 0..24 {
+        if std::mem::take(&mut needs_refusal) {
+            let (tag, refusal) = (RequestTag::Write(Term(1)), Refusal::Unverified);
+            let body = ReplyBody::Refused(Refused { tag, refusal }.into());
+            let event = LinkEvent::Responses(vec![Response::Reply { timeline, body }]);
+            writer.handle_link_event(now, LOG_NODES[0], event);
+        }
+        if period == 20 {
+            writer.append_data(now, timeline, "x".into()).unwrap();
+        }
+        now = now + Duration::from_millis(640);
+        writer.handle_tick(now);
+        while let Some((node, command)) = writer.links_mut().poll_command() {
+            let is_poll = |request: &Request| matches!(request.body, RequestBody::Elected(_));
+            needs_refusal |= node == LOG_NODES[0]
+                && matches!(command, LinkCommand::Send(requests) if requests.iter().any(is_poll));
+        }
+        poll_periods.extend(needs_refusal.then_some(period));
+    }
+    assert_eq!(poll_periods, [0, 16, 20, 21, 22, 23]);
+}
+
 /// Version 0.3.0 sends no credit, and ends a session on a request that it does not know.
 #[test]
 fn writer_requests_no_reservation_from_a_node_that_sends_no_credit() {

@@ -68,6 +68,8 @@ struct Replica {
     awaits_backfill: bool,
     flush_lsn: Option<Lsn>,
     refusal: Option<Box<Refusal>>,
+    /// How many retries [`TimelineWriter::postpone_poll`] may still omit.
+    postponement_count: u8,
     /// Present while the replica gets only the bytes that it has reserved.
     limited: Option<Box<LimitedReplica>>,
 }
@@ -367,7 +369,9 @@ impl TimelineWriter {
         let mut fencing_terms = self.replicas.iter().filter_map(Replica::find_fencing_term);
         let may_be_sealed = fencing_terms.any(|term| term.is_sealed());
         for (index, node) in self.membership.iter_nodes().enumerate() {
-            if self.replicas[index].is_suspended || may_be_sealed {
+            if may_be_sealed
+                || (self.replicas[index].is_suspended && !self.postpone_poll(context, index))
+            {
                 self.synchronize_replica(context, node);
             }
         }

@@ -6,6 +6,9 @@ use walbroker_core::protocol::Refusal;
 use super::{Throttle, TimelineWriter};
 use crate::writer::{Context, WriterError, WriterEvent};
 
+/// While no commit waits, an unverified replica gets one poll in about 10 s.
+const MAX_POSTPONEMENT_COUNT: u8 = 15;
+
 impl TimelineWriter {
     pub(super) fn handle_refusal(
         &mut self,
@@ -38,7 +41,13 @@ impl TimelineWriter {
             _ if self.replicas[index].is_suspended => {}
             _ => {
                 self.replicas[index].is_suspended = true;
-                self.replicas[index].refusal = Some(Box::new(refusal.clone()));
+                let previous = (self.replicas[index].refusal).replace(Box::new(refusal.clone()));
+                // A replica that has just woken may not have noted the first request.
+                let is_repeated = previous.is_some_and(|previous| *previous == refusal);
+                self.replicas[index].postponement_count = match refusal {
+                    Refusal::Unverified if is_repeated => MAX_POSTPONEMENT_COUNT,
+                    _ => 0,
+                };
                 if refusal.is_backpressure()
                     || matches!(
                         refusal,
@@ -61,6 +70,20 @@ impl TimelineWriter {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the retry for the suspended replica at `index` waits for a later timer. An
+    /// unverified replica reports its verification, and polls on all of a node's timelines would starve it.
+    pub(super) fn postpone_poll(&mut self, context: &mut Context, index: usize) -> bool {
+        let is_postponed = self.replicas[index].postponement_count > 0
+            && self.is_established()
+            && self.buffer.is_empty()
+            && self.held.is_none();
+        if is_postponed {
+            self.replicas[index].postponement_count -= 1;
+            self.set_timer(context, context.settings.max_retry_delay);
+        }
+        is_postponed
     }
 
     /// Returns whether a quorum is connected and at worst slow.
