@@ -15,7 +15,7 @@ use super::authorization::{authorize_request, is_follower_request, is_trusted_wr
 use super::context::Context;
 use super::disk_queue::{BatchNumber, Output};
 use super::replica::Replica;
-use super::replica_table::ReplicaIndex;
+use super::replica_table::{ReplicaIndex, Slice};
 use super::{LogNode, SessionId};
 use crate::load::admission::RequestCounts;
 
@@ -324,15 +324,13 @@ impl LogNode {
         if !matches!(event, LinkEvent::Responses(_)) {
             self.context.peers.set_connected(peer, is_opened);
             self.restart_group_comparisons(peer);
-            let timelines: Vec<_> = self
-                .replicas
-                .iter_nonquiescent()
-                .filter(|replica| replica.is_catching_up_with(peer))
-                .map(|replica| replica.spec.id)
-                .collect();
-            for timeline in timelines {
-                self.update_replica(timeline, |replica, context| {
-                    replica.handle_link_change(context, peer, is_opened)
+            // A pass over very many replicas must not outlast the timeouts of the other sessions.
+            if peer != self.context.node {
+                let indexes = self.replicas.list_nonquiescent(Slice::new(0, 1));
+                self.replicas.update_each(&indexes, |replica| {
+                    if replica.is_catching_up_with(peer) {
+                        replica.handle_link_change(&mut self.context, peer, is_opened)
+                    }
                 });
             }
         }
