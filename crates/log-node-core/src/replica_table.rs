@@ -113,7 +113,15 @@ impl ReplicaTable {
     }
 
     pub(super) fn iter_nonquiescent(&self) -> impl Iterator<Item = &Replica> {
-        let indexes = list_indexes(&self.nonquiescent, 0..self.replicas.len());
+        self.iter_nonquiescent_in(Slice::new(0, 1))
+    }
+
+    pub(super) fn count_nonquiescent(&self) -> usize {
+        self.nonquiescent.count_ones(..)
+    }
+
+    pub(super) fn iter_nonquiescent_in(&self, slice: Slice) -> impl Iterator<Item = &Replica> {
+        let indexes = self.list_nonquiescent(slice);
         (0..indexes.len()).filter_map(move |position| {
             self.prefetch_ahead(&indexes, position);
             self.replicas[indexes[position].0 as usize].as_deref()

@@ -1,5 +1,6 @@
 //! Periodic work. It visits only the replicas that are nonquiescent or have changed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use walbroker_core::Instant;
@@ -13,6 +14,9 @@ use super::{Action, DiskUsage, LogNode, NodeStatistics, TICK_INTERVAL};
 use crate::streaming::unstreamed::UnstreamedTimelines;
 
 const TICKS_PER_SWEEP: usize = 5;
+/// With more nonquiescent replicas, a sweep takes more ticks. Otherwise the ticks of a node that returns
+/// with many unverified replicas would leave no time for the fetches that verify them.
+pub(super) const MAX_REPLICAS_PER_TICK: usize = 8192;
 /// This sweep loads nearly every awake replica, and most have had no request since the last one.
 const MAX_TICKS_PER_HIBERNATION_SWEEP: usize = 20;
 /// Each batch of reports wakes the thread that sends it, so a node with at most this many awake
@@ -24,6 +28,8 @@ const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(3);
 #[derive(Debug, Default)]
 pub(super) struct Sweep {
     tick_count: usize,
+    /// The ticks of the current sweep, a multiple of [`TICKS_PER_SWEEP`].
+    ticks: Range<usize>,
     /// The ticks whose slices of the replicas have published their reports.
     reported_tick_count: usize,
     last_tick_time: Instant,
@@ -186,10 +192,12 @@ impl LogNode {
     }
 
     /// Runs the probes that have become due within the last `tick_gap`, which cannot wait for a sweep.
+    /// During a prolonged sweep it covers only some replicas, and the others need tail recovery.
     fn probe_silent_writers(&mut self, tick_gap: Duration) {
+        let slice_count = (self.sweep.ticks.len() / TICKS_PER_SWEEP).max(1);
         let timelines: Vec<_> = self
             .replicas
-            .iter_nonquiescent()
+            .iter_nonquiescent_in(Slice::new(self.sweep.tick_count, slice_count))
             .filter(|replica| replica.is_probe_due(&self.context, tick_gap))
             .map(|replica| replica.spec.id)
             .collect();
@@ -205,7 +213,7 @@ impl LogNode {
             self.replicas
                 .update_matching(is_due, Replica::request_maintenance);
         }
-        let slice = Slice::new(self.sweep.tick_count, TICKS_PER_SWEEP);
+        let slice = self.select_sweep_slice();
         self.sweep.tick_count += 1;
         let indexes = self.replicas.list_nonquiescent(slice);
         self.replicas.update_each(&indexes, |replica| {
@@ -237,6 +245,15 @@ impl LogNode {
         self.finish_recovery();
         self.update_upload_limit();
         self.publish_reports();
+    }
+
+    fn select_sweep_slice(&mut self) -> Slice {
+        let (tick, ticks) = (self.sweep.tick_count, &mut self.sweep.ticks);
+        if !ticks.contains(&tick) {
+            let count = (self.replicas.count_nonquiescent()).div_ceil(MAX_REPLICAS_PER_TICK);
+            *ticks = tick..tick + count.max(1).next_multiple_of(TICKS_PER_SWEEP);
+        }
+        Slice::new(tick - ticks.start, ticks.len())
     }
 
     /// A sweep takes at most a quarter of a short delay, within which replicas notify their peers.

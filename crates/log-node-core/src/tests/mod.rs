@@ -28,6 +28,7 @@ mod slow_writes;
 mod states;
 mod stored_promises;
 mod subscriptions;
+mod sweeps;
 mod tail_conversion;
 mod tenant_shares;
 mod tenants;
