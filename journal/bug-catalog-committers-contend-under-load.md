@@ -29,3 +29,17 @@ The third row's low median for the client comes from its backlog, which it commi
 
 **Tests.** `callers_prefer_the_committer_that_has_written_the_last_batch`, `race_is_lost_as_soon_as_the_winner_arrives`, `only_the_second_loss_of_one_proposal_pauses_the_winner`,
 `committer_that_loses_every_race_passes_its_proposals_to_the_winner`, `store_task_uses_no_connection_of_another_thread`.
+
+## Earlier failures under load
+
+Each ran before and after the fixes, side by side, on two cores beside 12 to 30 busy loops.
+
+| Scenario | Before | After |
+|---|---|---|
+| `small/branches.toml`, seeds 2, 3 and 4: commit p99 in the faults | 14.5, 20.8 and 21.6 s. Seed 2 had [both known symptoms](branches.md): late commits, and a writer that exited because no node answered for the catalog. | 7.6, 10.4 and 8.7 s, without a violation. 475, 28 and 429 appends failed, against 0, 0 and 2, which is not traced. |
+| `small/return-without-store.toml` twice, `small/fleet-drain.toml`, `small/rival-writer.toml` | Passed | Passed |
+
+So the single stall of [`return-without-store`](region-slice.md), and the slow drain and opening of the [history check](history-check-0.6.0.md#missed-time-limits), did not reproduce, and no test can show them.
+
+`creation-zone-loss` is unchanged within its noise: a p99 of 995 ms before and 1,458 ms after, in one run each. If the zone falls silent during the creations, the catalog's own p99 fell from 2.9 to 1.0 s.
+The first commit still takes 4 s then, because the scenario's writers send no lookup, and wait for their watch's 3 s of silence. The first committer is now the last author, so that scenario may silence another zone than the committer's.

@@ -20,6 +20,7 @@ One run each, on a machine with a load of 150 to 270 from other work:
 | Before | 1,000 | 3,000 | 135 s, nine tenths of them after the load |
 | Bounded ticks | 30,000 | 62,000 | 129 s |
 | All three | 108,000 | 185,000 | 53 s |
+| With the later pacing of catch-up by slack | 19,000 | 27,000 | 91 s, three fifths of them in the 11 s after the load |
 
 The last two fixes were not measured apart. Sessions did not time out at this size, so the third is the inferred cause of that symptom. The full size was not run again.
 
@@ -28,6 +29,6 @@ The last two fixes were not measured apart. Sessions did not time out at this si
 **Cost.** With 667,000 nonquiescent replicas a sweep takes 4 s, so their timeouts and retries, and the node's gauges, are that late, and most probes of a silent writer are omitted. Up to 40,960 nothing changes.
 If a replica's report of its verification is lost, an idle writer resumes sending to it up to 10 s later, or 640 ms after its next append that does not commit.
 
-**What remains.** Each replica needs two fetches, and the health report lists every unverified one once a second. Writers of 0.6.0 still poll.
+**What remains.** In the last row the four cores had no slack, which probably held the verification at the floor of that pacing. Each replica needs two fetches, and the health report lists every unverified one once a second. Writers of 0.6.0 still poll.
 
 **Tests.** `tick_maintains_a_bounded_number_of_replicas_and_a_sweep_reaches_all`, `writer_polls_an_unverified_replica_rarely_unless_an_append_is_uncommitted`.
