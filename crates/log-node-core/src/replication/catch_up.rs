@@ -9,7 +9,7 @@ use walbroker_core::protocol::{Fetch, RequestBody};
 use walbroker_core::timeouts::RECOVERY_ELECTION_TIMEOUT;
 use walbroker_core::{Instant, Lsn, Membership, NodeId, Term, TimelineId};
 
-use super::fetches::FETCH_SLACK_BYTES;
+use super::fetches::{FETCH_SLACK_BYTES, FetchRank};
 use super::offloaded_prefix::OffloadedPrefixes;
 use crate::SessionId;
 use crate::context::Context;
@@ -26,7 +26,7 @@ const ALARM_ANSWER_COUNT: u8 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Priority {
     Urgent,
-    /// Behind the fetches that something waits for, and within a donor's slack.
+    /// Within a donor's slack, while two peers serve.
     Deferred,
 }
 
@@ -34,7 +34,7 @@ pub(crate) enum Priority {
 enum Step {
     Waiting { until: Instant },
     Queued,
-    Deferred,
+    Deferred(FetchRank),
     Fetching { donor: NodeId, deadline: Instant },
 }
 
@@ -90,6 +90,8 @@ pub(crate) struct CatchUp {
     pub(crate) refused_writer: Option<(SessionId, Term)>,
     /// The time of the last request for a backfill, and the end of the log then.
     last_backfill: Option<(Instant, Lsn)>,
+    /// The lag when the last fetch started.
+    pub(super) last_lag_bytes: u64,
     pub(super) expected_commit: ExpectedLsn,
     pub(super) expected_upload: ExpectedLsn,
 }
@@ -111,6 +113,7 @@ impl CatchUp {
             is_requested: false,
             refused_writer: None,
             last_backfill: None,
+            last_lag_bytes: 0,
             expected_commit: ExpectedLsn::default(),
             expected_upload: ExpectedLsn::default(),
         }
@@ -132,21 +135,35 @@ impl CatchUp {
         self.miss_count > 0
     }
 
+    /// Returns whether the next fetch only repeats the last one with another peer.
+    pub(super) fn has_missed_once(&self) -> bool {
+        self.miss_count == 1
+    }
+
     /// Returns whether the last `donor_count` attempts, which ask the donors in turn, have brought nothing.
     pub(super) fn has_missed_each_donor(&self, donor_count: usize) -> bool {
         self.miss_count as usize >= donor_count
     }
 
     pub(super) fn is_deferred(&self) -> bool {
-        self.step == Step::Deferred
+        matches!(self.step, Step::Deferred(_))
+    }
+
+    /// Returns whether the fetch is deferred at `rank` or an earlier one.
+    pub(super) fn has_rank(&self, rank: FetchRank) -> bool {
+        matches!(self.step, Step::Deferred(current) if current <= rank)
     }
 
     pub(super) fn is_retry_due(&self, now: Instant) -> bool {
         matches!(self.step, Step::Waiting { until } if now >= until)
     }
 
-    pub(super) fn is_fetching(&self) -> bool {
-        matches!(self.step, Step::Fetching { .. })
+    /// Returns whether a fetch is in flight, or continues one.
+    pub(super) fn is_active(&self) -> bool {
+        matches!(
+            self.step,
+            Step::Fetching { .. } | Step::Deferred(FetchRank::Continuing)
+        )
     }
 
     pub(super) fn is_fetching_from(&self, peer: NodeId) -> bool {
@@ -212,9 +229,9 @@ impl CatchUp {
         context: &mut Context,
         (donor, peers): (NodeId, &[NodeId]),
         is_verified: bool,
-        has_advanced: bool,
+        rank: FetchRank,
     ) {
-        self.step = Step::Deferred;
+        self.step = Step::Deferred(rank);
         if !self.has_missed() {
             self.donor_choice = DonorChoice::LeastLoaded;
         }
@@ -222,12 +239,11 @@ impl CatchUp {
             &mut context.fetches.deferred,
             self.donor_choice == DonorChoice::LeastLoaded,
         );
-        let is_continuing = has_advanced || self.miss_count == 1;
         for &peer in peers
             .iter()
             .filter(|&&peer| is_first_choice || peer == donor)
         {
-            fetches.push_fetch(peer, self.timeline, is_continuing);
+            fetches.push_fetch(peer, self.timeline, rank);
         }
         if !is_verified && !self.is_requested {
             fetches.bulk_timelines.insert(self.timeline);
@@ -244,7 +260,7 @@ impl CatchUp {
     ) -> Option<NodeId> {
         let ready_donor = match (self.step, priority) {
             (Step::Queued, Priority::Urgent) => None,
-            (Step::Deferred, Priority::Deferred) => context.fetches.deferred.current_donor,
+            (Step::Deferred(_), Priority::Deferred) => context.fetches.deferred.current_donor,
             _ => return None,
         };
         if peers.is_empty() {

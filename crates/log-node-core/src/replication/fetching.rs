@@ -9,7 +9,7 @@ use walbroker_core::rules::Reconciliation;
 use walbroker_core::{Lsn, NodeId, Term};
 
 use super::catch_up::{CatchUp, Priority};
-use super::fetches::FETCH_SLACK_BYTES;
+use super::fetches::{FETCH_SLACK_BYTES, FetchRank};
 use super::state_transfer::skip_absent_member;
 use crate::context::Context;
 use crate::load::admission::slack::FetchRole;
@@ -18,6 +18,8 @@ use crate::{Event, SessionId};
 
 /// A commit that the peers have not reached in this time may need this replica.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A replica with at least this lag is busy.
+const MIN_BUSY_LAG_BYTES: u64 = 64 << 10;
 
 impl Replica {
     pub(crate) fn maintain_catch_up(&mut self, context: &mut Context) {
@@ -28,7 +30,9 @@ impl Replica {
         self.update_expected_lsns(context);
         match &self.catch_up {
             Some(catch_up) if catch_up.has_fetch_failed(context) => self.fail_attempt(context),
-            Some(catch_up) if catch_up.is_deferred() && self.is_deferrable(context) => {}
+            Some(catch_up)
+                if catch_up.has_rank(self.compute_rank(context)) && self.is_deferrable(context) => {
+            }
             Some(catch_up) if !catch_up.is_deferred() && !catch_up.is_retry_due(context.now) => {}
             None if !self.needs_log_synchronization(context)
                 && self.is_state_transfer_postponed(context) =>
@@ -64,10 +68,12 @@ impl Replica {
             return;
         };
         let (is_deferrable, is_verified) = (self.is_deferrable(context), self.is_verified());
-        let must_yield =
-            context.admission.is_overloaded(context.now) && is_deferrable && self.is_omitted();
-        let has_advanced = self.has_just_advanced(context);
-        let mut fetch = self.build_fetch(context, donor);
+        let must_yield = context.admission.is_overloaded(context.now)
+            && is_deferrable
+            && self.is_omitted()
+            && !self.is_awaited(context);
+        let (rank, lag_bytes) = (self.compute_rank(context), self.get_lag_bytes());
+        let fetch = self.build_fetch(context, donor);
         let Some(catch_up) = &mut self.catch_up else {
             return;
         };
@@ -76,28 +82,47 @@ impl Replica {
             (Priority::Urgent, false) => catch_up.start_fetch(context, donor, fetch),
             (Priority::Deferred, false) => catch_up.queue_fetch(context),
             (Priority::Deferred, true) if context.fetches.deferred.current_donor == Some(donor) => {
-                let window_bytes = context.fetches.deferred.get_window_bytes(donor);
-                fetch.max_bytes =
-                    (window_bytes + FETCH_SLACK_BYTES).min(fetch.max_bytes.into()) as u32;
+                catch_up.last_lag_bytes = lag_bytes;
                 catch_up.start_fetch(context, donor, fetch)
             }
-            _ => catch_up.defer_fetch(context, (donor, &peers), is_verified, has_advanced),
+            _ => catch_up.defer_fetch(context, (donor, &peers), is_verified, rank),
         }
     }
 
-    /// Nothing waits for a replica that is unverified or lacks committed bytes, while two peers commit and
-    /// upload without it. A zone that returns has millions of these.
+    /// Returns whether the replica is unverified or lacks committed bytes, while two peers serve. A zone that
+    /// returns has millions of these.
     fn is_deferrable(&self, context: &Context) -> bool {
         let is_behind = match &self.reconciliation {
             Some(reconciliation) => reconciliation.has_enough_answers(),
             None => self.acceptor.end_lsn < self.get_announced_commit_lsn(),
         };
-        let is_awaited = self.catch_up.as_ref().is_some_and(|catch_up| {
+        is_behind && !self.uploader.has_backlog() && self.has_serving_peers(context)
+    }
+
+    /// Returns whether the peers are late with a commit or an upload.
+    fn is_awaited(&self, context: &Context) -> bool {
+        self.catch_up.as_ref().is_some_and(|catch_up| {
             (catch_up.expected_commit).is_overdue(context.now, COMMIT_TIMEOUT)
                 || (catch_up.expected_upload)
                     .is_overdue(context.now, context.settings.upload_stall_timeout)
+        })
+    }
+
+    fn compute_rank(&self, context: &Context) -> FetchRank {
+        let lag_bytes = self.get_lag_bytes();
+        // A timeline that outruns its fetches must not keep the donor's window.
+        let is_continuing = self.catch_up.as_ref().is_some_and(|catch_up| {
+            catch_up.has_missed_once()
+                || (lag_bytes < catch_up.last_lag_bytes.max(MAX_CHUNK_BYTES as u64)
+                    && self.has_just_advanced(context))
         });
-        is_behind && !is_awaited && !self.uploader.has_backlog() && self.has_serving_peers(context)
+        match (self.is_awaited(context), lag_bytes >= MIN_BUSY_LAG_BYTES) {
+            _ if is_continuing => FetchRank::Continuing,
+            (true, true) => FetchRank::AwaitedBusy,
+            (true, false) => FetchRank::Awaited,
+            (false, true) => FetchRank::Busy,
+            (false, false) => FetchRank::Quiet,
+        }
     }
 
     /// Returns whether the unverified replica collects its peers' states before it copies any byte. That

@@ -299,7 +299,7 @@ impl Replica {
     fn buffer_append(&mut self, context: &mut Context, lsn: Lsn, commit_lsn: Lsn, data: Bytes) {
         let is_new = self.gap.is_none();
         // A busy replica closes its gap only with this buffer, so those that wait for a fetch leave it half.
-        let is_active = (self.catch_up.as_ref()).is_some_and(|catch_up| catch_up.is_fetching())
+        let is_active = (self.catch_up.as_ref()).is_some_and(|catch_up| catch_up.is_active())
             || self.has_just_advanced(context);
         let limit_bytes = context.settings.transfer_bytes / if is_active { 1 } else { 2 };
         let gap = self.gap.get_or_insert_default();

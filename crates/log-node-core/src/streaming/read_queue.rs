@@ -143,6 +143,8 @@ pub(crate) struct ReadQueue {
     catch_up_cost: u64,
     /// Since when every iteration has spent that, and left local reads of streams waiting.
     stream_wait_time: Option<Instant>,
+    /// The cost of the recent local reads for streams, less that of the other ones for nodes.
+    stream_lead: i64,
 }
 
 impl ReadQueue {
@@ -228,12 +230,11 @@ impl ReadQueue {
             |reads: &VecDeque<PendingRead>| reads.front().map(PendingRead::is_for_stream);
         let is_store_next = has_store_capacity
             && get_priority(&self.node_store_reads) >= get_priority(&self.node_reads);
-        let reads = if is_store_next {
-            &mut self.node_store_reads
-        } else {
-            &mut self.node_reads
+        let read = match (has_capacity, is_store_next) {
+            (false, _) => None,
+            (true, true) => self.node_store_reads.pop_front(),
+            (true, false) => self.pop_local_read(),
         };
-        let read = reads.pop_front_if(|_| has_capacity);
         read.inspect(|read| self.charge_budget(&read.range))
             .or_else(|| self.pop_client_read())
     }
@@ -305,6 +306,20 @@ impl ReadQueue {
 
     pub(crate) fn remove_session(&mut self, session: SessionId) {
         self.speeds.remove(&session);
+    }
+
+    /// Streams leave half of the budget to fetches. They lag most while a replica is missing, which
+    /// only those can end.
+    fn pop_local_read(&mut self) -> Option<PendingRead> {
+        let stream_count = self.node_reads.partition_point(PendingRead::is_for_stream);
+        let is_fetch_next = self.stream_lead > 0 && stream_count < self.node_reads.len();
+        let read = self
+            .node_reads
+            .remove(if is_fetch_next { stream_count } else { 0 })?;
+        let cost = (read.range.end - read.range.start + CATCH_UP_OVERHEAD_BYTES) as i64;
+        let lead = self.stream_lead + if read.is_for_stream() { cost } else { -cost };
+        self.stream_lead = lead.clamp(-(MAX_CATCH_UP_COST as i64), MAX_CATCH_UP_COST as i64);
+        Some(read)
     }
 
     fn pop_client_read(&mut self) -> Option<PendingRead> {
@@ -388,7 +403,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn streams_are_read_in_order_before_fetches_and_a_lasting_backlog_is_reported() {
+    fn streams_are_read_in_order_in_turn_with_fetches_and_a_lasting_backlog_is_reported() {
         let mut queue = ReadQueue::default();
         let role = SessionRole::Consumer {
             node: NodeId(1),
@@ -417,7 +432,7 @@ mod tests {
             numbers.extend(reads.map(|read| read.timeline.low));
             has_backlog
         }));
-        assert_eq!(numbers, Vec::from_iter((1..1000).chain([0])));
+        assert_eq!(numbers, Vec::from_iter([1, 0].into_iter().chain(2..1000)));
         assert_eq!(backlogs, [6, 7]);
     }
 }

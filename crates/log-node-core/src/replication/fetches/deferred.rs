@@ -1,10 +1,10 @@
-//! The fetches that nothing waits for. Each donor has a window, which follows its slack and the receiver's.
+//! The fetches of replicas whose two peers serve. Each donor has a window, which follows its slack and the receiver's.
 //!
 //! A replica waits in the queue of every donor that can serve it, and the first one to reach it does.
 //! A message and its wake-ups cost far more than a small fetch, so one donor gets fetches until its
-//! window is full. They are in cyclic order of timelines, which is the order of its disk.
+//! window is full. Those of one rank are in cyclic order of timelines, which is the order of its disk.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -13,19 +13,33 @@ use walbroker_core::{Instant, NodeId, TimelineId};
 
 use crate::load::admission::slack::FETCH_OVERHEAD_BYTES;
 
-/// A donor without slack reads this much at once, and commits may wait behind it.
+/// A donor without slack reads this much at once, or one larger fetch. Commits may wait behind it.
 pub(super) const MIN_WINDOW_BYTES: u64 = 128 << 10;
 /// A slower answer has waited in a queue, which a larger window would only lengthen.
-const MAX_ANSWER_DELAY: Duration = Duration::from_millis(250);
+const MAX_ANSWER_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the effect of an invalid pause. An older window says nothing about the donor.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 
+/// The order in which replicas fetch. An awaited one may be needed for a commit or an upload. A busy one
+/// has a large lag, and costs its peers the most until it has caught up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FetchRank {
+    /// It has just reduced its lag. Behind the others it would find a new gap, and none would finish.
+    Continuing,
+    AwaitedBusy,
+    Awaited,
+    Busy,
+    Quiet,
+}
+
+const RANK_COUNT: usize = FetchRank::Quiet as usize + 1;
+
 #[derive(Debug)]
 struct DonorQueue {
-    /// Replicas that have just advanced. They go first, because one that has caught up needs no more fetches.
-    continuing: VecDeque<TimelineId>,
-    waiting: BTreeSet<TimelineId>,
-    last_timeline: TimelineId,
+    waiting: [BTreeSet<TimelineId>; RANK_COUNT],
+    last_timelines: [TimelineId; RANK_COUNT],
+    /// What `pending_bytes` was when the last fetch had started.
+    peak_bytes: u64,
     pending_bytes: u64,
     window_bytes: u64,
     resume_time: Instant,
@@ -33,18 +47,17 @@ struct DonorQueue {
 
 impl DonorQueue {
     fn is_ready(&self, now: Instant) -> bool {
-        !(self.continuing.is_empty() && self.waiting.is_empty())
+        self.waiting.iter().any(|timelines| !timelines.is_empty())
             && self.pending_bytes < self.window_bytes
             && now >= self.resume_time
     }
 
     fn pop_timeline(&mut self) -> Option<TimelineId> {
-        self.continuing.pop_front().or_else(|| {
-            let mut later = self
-                .waiting
-                .range((Excluded(self.last_timeline), Unbounded));
-            self.last_timeline = *later.next().or(self.waiting.first())?;
-            self.waiting.take(&self.last_timeline)
+        let mut ranks = self.waiting.iter_mut().zip(&mut self.last_timelines);
+        ranks.find_map(|(timelines, last_timeline)| {
+            let mut later = timelines.range((Excluded(*last_timeline), Unbounded));
+            *last_timeline = *later.next().or(timelines.first())?;
+            timelines.take(last_timeline)
         })
     }
 }
@@ -76,24 +89,20 @@ impl DeferredFetches {
         }
     }
 
-    pub(crate) fn push_fetch(&mut self, donor: NodeId, timeline: TimelineId, is_continuing: bool) {
+    pub(crate) fn push_fetch(&mut self, donor: NodeId, timeline: TimelineId, rank: FetchRank) {
         let queue = self.donors.entry(donor).or_insert_with(|| {
             // Donors that share timelines start far apart, and so read different parts of their disks.
             let fraction = u128::from(donor.0).wrapping_mul(0x9e37_79b9) as u32;
             DonorQueue {
-                continuing: VecDeque::new(),
-                waiting: BTreeSet::new(),
-                last_timeline: (u128::from(fraction) << 96).into(),
+                waiting: Default::default(),
+                last_timelines: [(u128::from(fraction) << 96).into(); RANK_COUNT],
+                peak_bytes: 0,
                 pending_bytes: 0,
                 window_bytes: MIN_WINDOW_BYTES,
                 resume_time: Instant::ZERO,
             }
         });
-        if is_continuing {
-            queue.continuing.push_back(timeline);
-        } else {
-            queue.waiting.insert(timeline);
-        }
+        queue.waiting[rank as usize].insert(timeline);
     }
 
     /// Returns none while the fetches in flight will bring `max_bytes`.
@@ -120,11 +129,6 @@ impl DeferredFetches {
         (self.donors.get(&donor)).is_some_and(|queue| now < queue.resume_time)
     }
 
-    /// Returns the most bytes that one fetch may request from `donor`.
-    pub(crate) fn get_window_bytes(&self, donor: NodeId) -> u64 {
-        (self.donors.get(&donor)).map_or(MIN_WINDOW_BYTES, |queue| queue.window_bytes)
-    }
-
     /// `lag_bytes` is the part of the request that the replica is known to lack.
     pub(crate) fn start_fetch(
         &mut self,
@@ -137,6 +141,7 @@ impl DeferredFetches {
         if let Some(queue) = self.donors.get_mut(&donor) {
             let byte_count = lag_bytes + FETCH_OVERHEAD_BYTES;
             queue.pending_bytes += byte_count;
+            queue.peak_bytes = queue.pending_bytes;
             self.pending_bytes += byte_count;
             let fetch = ActiveFetch {
                 donor,
@@ -147,7 +152,7 @@ impl DeferredFetches {
         }
     }
 
-    /// Handles any answer of `donor`. Its window grows while it needs no `pause`, and otherwise halves in each round trip.
+    /// Handles any answer of `donor`. In each round trip, its window doubles without a `pause`, and otherwise halves.
     pub(crate) fn record_answer(
         &mut self,
         now: Instant,
@@ -171,7 +176,7 @@ impl DeferredFetches {
             queue.window_bytes = window_bytes.max(MIN_WINDOW_BYTES);
         } else {
             // An unused window says nothing about the donor.
-            let window_bytes = (queue.window_bytes + fetch.byte_count).min(2 * queue.pending_bytes);
+            let window_bytes = (queue.window_bytes + fetch.byte_count).min(2 * queue.peak_bytes);
             queue.window_bytes = window_bytes.max(queue.window_bytes);
         }
     }

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use walbroker_core::{Instant, NodeId, TimelineId};
 
 use self::deferred::DeferredFetches;
+pub(super) use self::deferred::FetchRank;
 use crate::archive::transfers::TransferQueue;
 
 /// Requested beyond the known lag, because the donor has advanced since.

@@ -196,7 +196,7 @@ fn donor_without_slack_gets_one_window_after_each_pause() {
     lagging.pause_micros = 500_000;
     for _ in 0..5 {
         let byte_count = lagging.answer_fetches(PEERS[0]);
-        assert_eq!(byte_count, MIN_WINDOW_BYTES + FETCH_SLACK_BYTES);
+        assert_eq!(byte_count, MAX_CHUNK_BYTES as u64);
         lagging.advance_clock(Duration::from_millis(499));
         assert_eq!(lagging.count_unanswered()[0], 0);
         lagging.advance_clock(Duration::from_millis(1));
@@ -205,7 +205,7 @@ fn donor_without_slack_gets_one_window_after_each_pause() {
 
 #[test]
 fn replica_that_has_advanced_catches_up_before_the_next_one_starts() {
-    let mut lagging = LaggingNode::start(10, 1 << 20);
+    let mut lagging = LaggingNode::start(10, 4 << 20);
     let timeline = lagging.unanswered[&PEERS[0]][0].0;
     lagging.answer_fetches(PEERS[0]);
     lagging.advance_clock(Duration::from_millis(100));
@@ -213,24 +213,27 @@ fn replica_that_has_advanced_catches_up_before_the_next_one_starts() {
 }
 
 #[test]
-fn replica_ignores_the_pause_once_a_commit_waits_for_it() {
-    let mut lagging = LaggingNode::start(1, 8 << 20);
-    lagging.pause_micros = 2_000_000;
-    for peer in [PEERS, PEERS].concat() {
-        lagging.answer_fetches(peer);
-        lagging.advance_clock(Duration::from_millis(100));
-    }
-    lagging.node.replicas.update_all(|replica| {
-        replica.gap.get_or_insert_default().end_lsn = Lsn(9 << 20);
+fn replica_that_a_commit_waits_for_goes_first_and_then_a_busy_one() {
+    let mut lagging = LaggingNode::start(1000, 100);
+    let is_waiting = |timeline: &TimelineId| {
+        let mut fetches = lagging.unanswered.values().flatten();
+        fetches.all(|fetch| fetch.0 != *timeline)
+    };
+    let mut timelines = (1..=1000).rev().map(TimelineId::from).filter(is_waiting);
+    let [busy, awaited] = [(); 2].map(|()| timelines.next().unwrap());
+    lagging.node.update_replica(busy, |replica, _| {
+        replica.observed_commit.lsn = Lsn(100 << 10)
     });
-    for expected_count in [0, 0, 1] {
+    lagging.node.update_replica(awaited, |replica, _| {
+        replica.gap.get_or_insert_default().end_lsn = Lsn(200)
+    });
+    for _ in 0..3 {
         lagging.run_sweeps();
-        assert_eq!(
-            lagging.count_unanswered().iter().sum::<usize>(),
-            expected_count
-        );
         lagging.advance_clock(Duration::from_millis(250));
     }
+    lagging.answer_fetches(PEERS[0]);
+    let fetches = &lagging.unanswered[&PEERS[0]];
+    assert_eq!([fetches[0].0, fetches[1].0], [awaited, busy]);
 }
 
 #[test]
@@ -287,11 +290,15 @@ fn all_state_transfers_start_in_time_although_none_is_answered() {
 fn deferred_fetch_that_is_queued_again_waits_for_the_others() {
     let mut queue = FetchQueue::new(1);
     for timeline in 0..3 {
-        queue.deferred.push_fetch(PEERS[0], timeline.into(), false);
+        queue
+            .deferred
+            .push_fetch(PEERS[0], timeline.into(), FetchRank::Quiet);
     }
     for expected in [0, 1, 2, 0].map(TimelineId::from) {
         assert_eq!(queue.pop_deferred(NOW), Some(expected));
-        queue.deferred.push_fetch(PEERS[0], expected, false);
+        queue
+            .deferred
+            .push_fetch(PEERS[0], expected, FetchRank::Quiet);
     }
 }
 
