@@ -192,3 +192,4 @@ From 192 MiB above its limit, or from 1 GiB, a process now starts that thread, k
 | **The peak plus a sixth**, on two nodes | 3,700, 2,500 | 416, 447 | 10,600 and 401 |
 
 The last three rows include [the reuse of buffers](log-node-overheads.md#each-change). The rule also applies to page servers, which these runs did not measure.
+The slice with all its timelines, for 50 s with a zone paused for 10 s, peaked at 656 MiB, within its bound of 768. That run had a load average of 320, and a stall p99 of 262 ms.
