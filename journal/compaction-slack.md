@@ -38,6 +38,8 @@ and `zone-return` with them did not converge within the 330 s that the run had.
 | The limiter, and checkpoints in step | 16, 40 | | |
 | **That, and small writes** | | 5.4, 13 | 5.2, 14 |
 
+With the final form of the limiter, a fourth run had 33, 62 before and 9.0, 18 after, and with the burst 8.8, 18 and 5.4, 13. The slice was not run with the final build.
+
 **Wrong guesses.**
 
 - The limiter alone, under a cgroup's limit of 150 MB/s, gave 70 against 80 ms, and 76 against 76. Checkpoints decided the tail, not merges.
