@@ -31,3 +31,8 @@ clients and a quorum's catch-up wait for reads.
 ## Wrong guess
 
 The first runs showed no effect of nice 10, and a large one of the short slice. The scenario runner already starts nodes at nice 10, and my call of `sched_setattr` had reset that value to 0.
+
+## Cost
+
+`small/slow-store-large-segments.toml` and `small/many-busy-timelines.toml` each failed once with this change, at a load average near 360 with their nodes at nice 10. In the second, records waited for 17 s.
+Both passed with priority over that other load. The old build was not run under it, so the lower priority's share in those failures is unknown.
