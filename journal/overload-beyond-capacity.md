@@ -11,8 +11,8 @@ All figures are single runs on a machine that others loaded (load average 150 to
 | The limit vanished with the signal, so the writers' whole backlog arrived at once. | From reading. | It rises gradually, so the server holds any rate by how often it signals. That needs no new message. |
 | The server signalled once memory was short, and a paused timeline then waited for a checkpoint of over 10 s. | Delivery took 11.6 s with the first forecast. | It signals while the memory would not last until the next checkpoint. |
 | The upload limit allowed each timeline one waiting segment, and a busy timeline's next segment always went last. | With 200 timelines, uploads waited for 78 s, and 339 leases moved. | From a wait of 5 s a node limits all appends. A segment is overtaken by at most 4 s. |
-| A writer's 32 MiB of backlog take 16 s at 2 MB/s. | Commits took up to 30 s with the lower minimum alone. | The backlog is what is sent in 1 s, or in 3 s if a log node is the limit. |
-| A hot timeline's weight followed its present backlog, which so decayed exponentially. After a large append it waited for several rounds. | Its commits took 18 to 22 s. | The weight follows the peak, and a turn costs at most 2 s of the queue. |
+| A writer's 32 MiB of backlog take 16 s at 2 MB/s. | Commits took up to 30 s with the lower minimum alone. | The backlog is what is sent in 1 s, or in 2 s if a log node is the limit. One timeline gets a sixteenth of that, or its share. |
+| A hot timeline's weight followed its present backlog, which so decayed exponentially. After a large append it waited for several rounds. | Its commits took 18 to 22 s. | The weight follows the peak, and a turn costs at most 1 s of the queue. |
 | An iteration took 4,000 appends but started 128 reads for streams, the newest first. A commit that is 2 s late needs such a read. | Delivery took 23 s, and stayed late after the surge. | Streams are read in order, and clients get a sixteenth while they are behind. |
 
 ## Rejected and wrong guesses

@@ -12,7 +12,6 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// The time constant of the rate at which appends are released.
 const RATE_PERIOD_COUNT: u64 = 4;
 const MIN_BACKLOG_BYTES: u64 = 128 << 10;
-const MAX_ROUND_SECONDS: u64 = 2;
 
 struct Policy {
     /// The limit starts after this many periods in a row through each of which some append has waited.
@@ -24,7 +23,7 @@ struct Policy {
 /// A lack of credit may be a stall, which the buffer absorbs.
 const NODE_POLICY: Policy = Policy {
     slow_period_count: 12,
-    backlog_seconds: 3,
+    backlog_seconds: 2,
 };
 
 /// A slow consumer's rate is deliberate, and can fall several times while the backlog waits.
@@ -60,9 +59,12 @@ impl Backlog {
         self.slow_period_count >= CONSUMER_POLICY.slow_period_count
     }
 
-    /// Returns what is released in the longest time for which one turn may delay its timeline's next.
-    pub(super) fn find_round_bytes(&self) -> Option<u64> {
-        (self.is_slow()).then_some(self.bytes_per_second * MAX_ROUND_SECONDS)
+    /// Returns the bytes of a round, in which each waiting timeline sends its share. A slow one lasts a second.
+    pub(super) fn get_round_bytes(&self) -> u64 {
+        match self.is_slow() {
+            true => self.bytes_per_second.min(MAX_BACKLOG_BYTES),
+            false => MAX_BACKLOG_BYTES,
+        }
     }
 
     pub(super) fn get_held_bytes(&self) -> u64 {

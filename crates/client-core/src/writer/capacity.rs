@@ -25,6 +25,10 @@ pub(super) const MAX_BACKLOG_BYTES: u64 = 32 << 20;
 /// A timeline whose waiting appends are smaller sends them in its next turn, however low the rate is.
 pub(super) const MIN_BACKLOG_SHARE_BYTES: u64 = 4 << 10;
 
+/// One timeline exceeds its share of a reduced backlog only up to this fraction of it. The rate that
+/// the limit follows is that of all sessions, and its own may be far slower.
+const TIMELINE_BACKLOG_DIVISOR: u64 = 16;
+
 /// The least fraction of the free buffer that counts as free for a tenant, so that its blocked
 /// timelines never stop the small appends of its others.
 const TENANT_FREE_DIVISOR: u64 = 16;
@@ -104,9 +108,13 @@ impl Writer {
         let timeline_bytes = state.get_buffered_bytes();
         let limit_bytes = flow.compute_backlog_limit(&state.get_route());
         let share_bytes = flow.queue.compute_share(state.tenant, limit_bytes);
-        let is_within_backlog = (buffered_bytes < MAX_BACKLOG_BYTES
-            && flow.backlog.get_held_bytes() < limit_bytes)
-            || state.get_held_bytes() <= share_bytes.max(MIN_BACKLOG_SHARE_BYTES);
+        let held_bytes = state.get_held_bytes();
+        let may_exceed_share = buffered_bytes < MAX_BACKLOG_BYTES
+            && flow.backlog.get_held_bytes() < limit_bytes
+            && (limit_bytes == MAX_BACKLOG_BYTES
+                || held_bytes <= limit_bytes / TIMELINE_BACKLOG_DIVISOR);
+        let is_within_backlog =
+            may_exceed_share || held_bytes <= share_bytes.max(MIN_BACKLOG_SHARE_BYTES);
         let tenant_bytes = self.context.buffer_usage.tenants[&state.tenant].byte_count;
         let free_bytes = (self.context.buffer_usage)
             .compute_free_bytes(tenant_bytes, state.delegation.is_some());

@@ -87,20 +87,18 @@ impl TimelineWriter {
         // A backlog from before the others waited exceeds its share of the buffer. It gets as many
         // shares of the rate, so that all backlogs commit in about the same time. By its present size,
         // it would only decay exponentially.
-        let limit_bytes = context.flow.compute_backlog_limit(&self.get_route());
-        (context.flow.backlog).release_bytes(self.end_lsn - start_lsn);
-        let queue = &mut context.flow.queue;
-        let share_bytes =
-            (limit_bytes / queue.get_timeline_count(self.tenant)).max(MIN_BACKLOG_SHARE_BYTES);
+        let (queue, backlog) = (&mut context.flow.queue, &mut context.flow.backlog);
+        backlog.release_bytes(self.end_lsn - start_lsn);
+        let share_bytes = (backlog.get_round_bytes() / queue.get_timeline_count(self.tenant))
+            .max(MIN_BACKLOG_SHARE_BYTES);
         held.peak_bytes = match held.byte_count > share_bytes.max(cost) {
             true => held.peak_bytes.max(held.byte_count),
             false => 0,
         };
         let mut timeline_cost = (cost * share_bytes).div_ceil(held.peak_bytes.max(share_bytes));
-        if let Some(round_bytes) = context.flow.backlog.find_round_bytes() {
+        if backlog.is_slow() {
             // The append after a large turn must not wait for several rounds of small ones.
-            let max_cost = round_bytes / queue.get_timeline_count(self.tenant);
-            timeline_cost = timeline_cost.min(max_cost.max(MIN_BACKLOG_SHARE_BYTES));
+            timeline_cost = timeline_cost.min(share_bytes);
         }
         held.byte_count -= self.end_lsn - start_lsn;
         if held.byte_count > 0 {
