@@ -1,6 +1,6 @@
-# A consumer below 8 MiB/s slows no writer further (open for external consumers)
+# A consumer below 8 MiB/s slows no writer further (open)
 
-Page servers now have a [lower minimum](overload-beyond-capacity.md).
+Page servers that their checkpoints limit now have a [lower minimum](overload-beyond-capacity.md).
 
 **Found by.** A model review of the documented limits of 0.4.0.
 

@@ -7,7 +7,7 @@ All figures are single runs on a machine that others loaded (load average 150 to
 
 | Cause | Evidence | Change |
 |---|---|---|
-| A log node never slowed a consumer's writers below 8 MiB/s. The region's page servers take about 1 MiB/s from each node. | Checkpoints carried 12 MB/s, and 20 MiB/s were acknowledged. 7,757 of 26,233 page reads failed, and delivery took 89 s. | For a page server, the minimum falls while it keeps signalling, to half of what it checkpoints. |
+| A log node never slowed a consumer's writers below 8 MiB/s. The region's page servers take about 1 MiB/s from each node. | Checkpoints carried 12 MB/s, and 20 MiB/s were acknowledged. 7,757 of 26,233 page reads failed, and delivery took 89 s. | While checkpoints limit a page server, the minimum falls, to half of what it checkpoints. |
 | The limit vanished with the signal, so the writers' whole backlog arrived at once. | From reading. | It rises gradually, so the server holds any rate by how often it signals. That needs no new message. |
 | The server signalled once memory was short, and a paused timeline then waited for a checkpoint of over 10 s. | Delivery took 11.6 s with the first forecast. | It signals while the memory would not last until the next checkpoint. |
 | The upload limit allowed each timeline one waiting segment, and a busy timeline's next segment always went last. | With 200 timelines, uploads waited for 78 s, and 339 leases moved. | From a wait of 5 s a node limits all appends. A segment is overtaken by at most 4 s. |
@@ -19,6 +19,8 @@ All figures are single runs on a machine that others loaded (load average 150 to
 
 - **A rate in the consumer's signal** would need a new request, which a log node of 0.6.0 refuses.
 - **A lower minimum for external consumers.** All slow consumers share one bucket on a node, so one tenant's signals would slow the others' timelines.
+- **A lower minimum for every signal of a page server.** One that waits for the processor signals at any rate. At a load average of 300, a bulk load then ran at 11 MB/s against 18 before. Only signals about memory now carry the flag that lowers it.
+- **Tolerating pauses of 4 s** gained nothing in `overload-page-memory`, and made 239 deliveries of `overload-checkpoints` late.
 - **Limiting uploads through the node's read budget.** One node with a slow link would then fall behind its peers. With consumer credit, a quorum ignores it.
 - **Ignoring pauses of under 2 s** raised the goodput of `overload-page-memory` from 6.7 to 9.3 MiB/s, but the rate swung between none and all, and delivery took 11 s. Such pauses now hold the rate.
 - **Six log nodes on one CPU** showed a collapse that proves nothing: their periodic work alone took most of it.

@@ -244,7 +244,7 @@ impl LogNode {
             (RequestBody::GetIngestion, SessionRole::Client { .. }) => {
                 self.send_ingestion_status(session, role, timeline)
             }
-            (&RequestBody::Credit(byte_count), _) => self.add_credit(session, byte_count),
+            (&RequestBody::Credit(byte_count), _) => self.add_credit(session, timeline, byte_count),
             (RequestBody::CompareRange(request), SessionRole::Peer { .. }) => {
                 self.handle_compare_range(session, request)
             }
@@ -435,7 +435,7 @@ impl LogNode {
         is_complete
     }
 
-    fn add_credit(&mut self, id: SessionId, byte_count: u64) {
+    fn add_credit(&mut self, id: SessionId, flag: TimelineId, byte_count: u64) {
         let Some(session) = self.context.sessions.get_session_mut(id) else {
             return;
         };
@@ -455,6 +455,7 @@ impl LogNode {
                     node,
                     tenant,
                     specs.collect(),
+                    flag == walbroker_core::protocol::LASTING_BACKLOG_TIMELINE,
                 );
             }
             _ => {}

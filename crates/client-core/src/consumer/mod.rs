@@ -222,11 +222,11 @@ impl Consumer {
 
     /// Notes that the consumer is behind its input, as [`crate::congestion::BacklogDetector`] finds. The
     /// lateness of a source that responds is then the consumer's own, and causes no hedge or move. Unless
-    /// the consumer is catching up by itself, it calls [`Self::signal_backlog`].
+    /// the consumer is catching up by itself, it slows its writers, down to their minimum rate.
     pub fn record_backlog(&mut self) {
         self.context.nodes.record_backlog();
         if !self.context.catch_up_meter.is_catching_up() {
-            self.signal_backlog();
+            self.send_backlog_signal(TimelineId::default());
         }
     }
 
@@ -235,11 +235,16 @@ impl Consumer {
         self.context.nodes.has_backlog()
     }
 
-    /// Makes the log nodes slow this consumer's heaviest writers for the next 150 ms.
+    /// Makes the log nodes slow this consumer's heaviest writers for the next 150 ms. Repeated calls of a page
+    /// server lower their minimum rate.
     pub fn signal_backlog(&mut self) {
+        self.send_backlog_signal(walbroker_core::protocol::LASTING_BACKLOG_TIMELINE);
+    }
+
+    fn send_backlog_signal(&mut self, timeline: TimelineId) {
         let links = &mut self.context.links;
         for node in Vec::from_iter(links.iter_open_nodes()) {
-            links.send_request(node, TimelineId::default(), RequestBody::Credit(0));
+            links.send_request(node, timeline, RequestBody::Credit(0));
         }
     }
 

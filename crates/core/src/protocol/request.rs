@@ -60,7 +60,7 @@ pub enum RequestBody {
     Unsubscribe(StreamEpoch),
     /// Returns this many bytes of stream data to the session's window of [`STREAM_WINDOW_BYTES`].
     /// A consumer returns every byte that it receives, discarded ones included. The request's
-    /// `timeline` is ignored, and it has no reply. Zero says that the consumer is behind its input:
+    /// `timeline` is only a flag, and it has no reply. Zero says that the consumer is behind its input:
     /// see [`BACKLOG_SIGNAL_INTERVAL`]. From a client, it asks for [`super::AppendCredit`].
     Credit(u64),
     /// Asks the replica to reach at least this elected term, by catch-up or else by tail recovery.
@@ -112,6 +112,10 @@ pub const STREAM_WINDOW_BYTES: u64 = 16 << 20;
 /// While a consumer is behind its input, it sends every log node a [`RequestBody::Credit`] of zero
 /// this often, and they slow its heaviest writers.
 pub const BACKLOG_SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The timeline of such a request if slower writers would end the backlog, however slow they are already. Any
+/// other may be due to a wait for the processor.
+pub const LASTING_BACKLOG_TIMELINE: TimelineId = TimelineId { high: 0, low: 1 };
 
 /// Why a candidate stands for election.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

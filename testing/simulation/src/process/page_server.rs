@@ -286,7 +286,11 @@ impl PageServerProcess {
                 let links = self.consumer.links_mut();
                 for node in LOG_NODES {
                     if links.is_open(node) {
-                        links.send_request(node, TimelineId::from(0), RequestBody::Credit(0));
+                        links.send_request(
+                            node,
+                            walbroker_core::protocol::LASTING_BACKLOG_TIMELINE,
+                            RequestBody::Credit(0),
+                        );
                     }
                 }
             }

@@ -80,6 +80,7 @@ pub(crate) struct Fleet {
     pub(crate) record_bytes: usize,
     /// Whether consumer 0 signals a backlog.
     pub(crate) has_slow_consumer: bool,
+    pub(crate) signal_timeline: TimelineId,
     pub(crate) now: Instant,
 }
 
@@ -150,6 +151,7 @@ impl Fleet {
             timelines,
             record_bytes: 16 << 10,
             has_slow_consumer: false,
+            signal_timeline: LASTING_BACKLOG_TIMELINE,
             now: Instant::ZERO,
         };
         fleet.run_steps(200, 0..0);
@@ -278,7 +280,7 @@ impl Fleet {
         }
         if (now - Instant::ZERO).as_millis().is_multiple_of(50) {
             state.handle_tick(now, get_disk_usage());
-            let (timeline, body) = (TimelineId::default(), RequestBody::Credit(0));
+            let (timeline, body) = (self.signal_timeline, RequestBody::Credit(0));
             let signal = self.has_slow_consumer.then_some(Request { timeline, body });
             state.handle_requests(now, CONSUMER_SESSION, Vec::from_iter(signal));
         }

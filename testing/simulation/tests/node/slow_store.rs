@@ -198,3 +198,12 @@ fn hot_timeline_commits_within_10_s_beside_many_that_saturate_a_slow_disk() {
     assert!(commit_millis < 10_000, "{commit_millis} ms");
     load.check_recovery(1_000_000);
 }
+
+#[test]
+fn page_server_that_only_waits_for_the_processor_keeps_the_minimum_rate() {
+    let mut load = Load::start(1, 1, SegmentSize::default());
+    (load.fleet.has_slow_consumer, load.fleet.signal_timeline) = (true, TimelineId::default());
+    load.run_seconds(10, 6 << 20);
+    assert_eq!(load.rejected_count, 0);
+    assert!(load.take_max_millis()[0] <= PERIOD_MILLIS);
+}

@@ -24,7 +24,7 @@ const RECOVERY_RATE_SHARE: f64 = 1.5;
 const RATE_TICK_COUNT: u32 = 10;
 /// The time constant of the rate of checkpoints, which are seconds apart.
 const CHECKPOINT_RATE_TICK_COUNT: u32 = 200;
-/// Each tick with a page server's signal adds this many to its recovery, up to the maximum.
+/// Each tick with a page server's lasting signal adds this many to its recovery, up to the maximum.
 const RECOVERY_TICKS_PER_SIGNAL: u32 = 2;
 const MAX_RECOVERY_TICK_COUNT: u32 = 80;
 /// The minimum rate halves with each this many ticks of recovery, so a short signal barely lowers it.
@@ -33,6 +33,8 @@ const HALVING_TICK_COUNT: f64 = 16.0;
 #[derive(Debug, Default)]
 struct SlowConsumer {
     signal_expiry: Instant,
+    /// That of the last signal with [`walbroker_core::protocol::LASTING_BACKLOG_TIMELINE`].
+    lasting_expiry: Instant,
     tenant: Option<TenantId>,
     /// How timelines name it.
     specs: Vec<ConsumerSpec>,
@@ -86,9 +88,13 @@ impl ConsumerRates {
         node: NodeId,
         tenant: Option<TenantId>,
         specs: Vec<ConsumerSpec>,
+        is_lasting: bool,
     ) {
         let consumer = self.slow_consumers.entry(node).or_default();
         consumer.signal_expiry = now + SIGNAL_VALIDITY;
+        if is_lasting {
+            consumer.lasting_expiry = consumer.signal_expiry;
+        }
         (consumer.tenant, consumer.specs) = (tenant, specs);
     }
 
@@ -107,10 +113,11 @@ impl ConsumerRates {
         self.slow_consumers.retain(|_, consumer| {
             let (is_signalling, count) =
                 (now < consumer.signal_expiry, consumer.recovery_tick_count);
-            consumer.recovery_tick_count = match is_signalling && consumer.is_page_server() {
-                true => (count + RECOVERY_TICKS_PER_SIGNAL).min(MAX_RECOVERY_TICK_COUNT),
-                false => count.saturating_sub(1),
-            };
+            consumer.recovery_tick_count =
+                match now < consumer.lasting_expiry && consumer.is_page_server() {
+                    true => (count + RECOVERY_TICKS_PER_SIGNAL).min(MAX_RECOVERY_TICK_COUNT),
+                    false => count.saturating_sub(1),
+                };
             is_signalling || consumer.recovery_tick_count > 0
         });
         self.appended.handle_tick();

@@ -327,8 +327,10 @@ impl AdmissionController {
         node: NodeId,
         tenant: Option<TenantId>,
         specs: Vec<ConsumerSpec>,
+        is_lasting: bool,
     ) {
-        self.consumers.record_signal(now, node, tenant, specs);
+        self.consumers
+            .record_signal(now, node, tenant, specs, is_lasting);
     }
 
     pub(crate) fn handle_tick(&mut self, now: Instant) {
