@@ -79,3 +79,22 @@ The targets of 3.5 cores for page servers, 9 for log nodes and 30 ms for the sta
   would reduce both, and was not tried because it [raises the resident size](allocator.md#jemalloc).
 - **A log node's main thread** took 0.046 cores against 0.036 in 0.5.0. The commit times and the running digests are 1.3% and 0.7% of the node.
 - Needless hedge timers still wake the loop. Cancelling them needs a lookup for each delivery, and was not built.
+
+## Cancelling the timers
+
+The 28% came from those needless timers. A timer now spends its first 10 ms in one queue in the order of arrival, where the primary's bytes cancel it by its number, without a lookup. Only the survivors move to the
+queue of their primary. No hedge is later than before.
+
+A fifth of `reference-fleet.toml`, with 60 log nodes and 10 page servers, ran on 8 cores of a shared machine. One build selected the variant by a variable, and two servers of the same fleet had each. This is one run, of 20 s.
+
+| Variant | Thousandths of a core | Its event loop | The loop's wake-ups a second | Kept |
+|---|---|---|---|---|
+| Before | 168, 164 | 139, 132 | 408, 417 | |
+| **Cancellation** | 142, 147 | 114, 116 | 326, 334 | Yes |
+| The reverted change above | 146, 148 | 117, 120 | 319, 328 | No |
+| Both | 142, 140 | 114, 113 | 319, 313 | No: within the noise |
+| Both, and one prefetch for all jobs of a small batch | 145, 151 | 117, 118 | 319, 314 | No |
+
+Cancellation saves 13%, where 22% would undo the rise. I did not measure the full size, nor delivery, which probably loses the millisecond that the extra reads had gained.
+
+**The target of 3.5 cores stays out of reach, because the cost is in wake-ups and packets.** With enough processors, a server of that fleet woke 3,000 times a second and took 0.30 cores. 42% of that was the kernel, and no function of the server had 6%.

@@ -165,3 +165,43 @@ the backlog waits until the server has been behind for 80 ms. Only a fair order 
 - MD5 is the largest symbol at high rates, 13% to 30%.
 - A claim lists every position of its shard on the event loop.
 - The six threads and the default of `memory_limit` were not measured by themselves.
+
+## On machines with four cores
+
+All runs of this section shared 32 cores with a load average of 150 to 230, and had priority over most of it.
+
+**The event loop waited for the replay threads' processors.** In the region those threads computed for 10% of the time and were in the run queue for up to 185%. A batch ends only when each has run, even if the loop has done
+all its jobs. A loop that is behind has large batches, and so waited at each. It now adds up what the threads save and what it waits. After a net loss it works alone for fifty times that loss, and at most 1 s.
+
+`bench pages --duration 30s`, with the server on four cores, the two variants side by side, one run each:
+
+| Load | Before: delivery p50 / p99, ms | After | Event loop's cores: before; after |
+|---|---|---|---|
+| 100 MB/s, with three busy loops on those cores | 402 / 14,131 | 47 / 336 | 0.40; 0.49 |
+| 150 MB/s, with only the machine's other work | 650 / 20,857 | 75 / 1,932 | 0.65; 0.76 |
+
+An idle machine was not measured. There the threads should never rest.
+
+Three smaller changes were measured together, in one run of the slice with two servers, of which each replays everything and one had the changes. Its `memory_limit` was 3 GiB.
+
+| Change | Thread | Cores before; after |
+|---|---|---|
+| [Cancelled hedge timers](page-server-cost.md#cancelling-the-timers), and no early sorting below half of the memory. The limit had been a quarter, and a server of the region uses two fifths | Event loop | 0.563; 0.500 |
+| A patch within a patch of a cached page overwrites it. A nearly full page had been merged and copied at almost every checkpoint | Store threads | 0.169; 0.156 |
+
+**Page faults were 22% of a server in the region's first minute, and I removed none.** They follow the growth of the resident size: the store threads' kernel time fell from about 0.4 to 0.07 cores when that ended.
+On one machine, two thirds of the faults were growth. A host that backs its guest's memory lazily probably makes each dearer. Larger checkpoints add 0.6 GiB to that growth.
+
+### Why reads stalled with 10,000 idle timelines
+
+The scenario then probes nearly half of the active timelines, which is 14,000 reads a second instead of 2,200. A read takes 100 to 190 µs on the one gRPC thread, with a flat profile. That is the doubled processor time.
+When a server is lost, its follower's thread saturates, and readers hedge every read that takes over 10 ms. With two servers, few appends and one server paused, that thread was running for 49% of the time and in the run queue for 51%.
+
+| gRPC threads, side by side, twice | Read stall p99, ms | Reads | Their cores | Their cores at the slice's rate |
+|---|---|---|---|---|
+| **One** | 889, 432 | 197,000, 219,000 | 0.48, 0.49 | 0.20 |
+| Four, in one runtime | 465, 146 | 267,000, 279,000 | 0.96, 1.02 | 0.28 |
+
+Four threads wake each other for each request, and a machine of the region has no core for them, so I kept one. Runtimes that each own some connections would avoid that cost, and need a change of the listener.
+
+**The slice's 1.2 cores are still missed.** A fifth of its cost is the scenario's reads, and about a quarter of the event loop is system calls and wake-ups, which only later delivery would reduce.

@@ -56,5 +56,7 @@ At the region's whole load, checkpoints were pending for 5 to 25 s without a sto
 
 ## What remains
 
+[Later changes](checkpoint-bytes.md) replaced the delays, and [ordered the merges](merge-scheduling.md).
+
 Checkpoints stay larger than the log. Each byte is written once as a change, and once more whenever the newer runs outweigh the oldest, which is the price of storing at most twice the live pages.
 The rest is the price of few runs. Compressing the blocks would cut both, and needs a new format.
