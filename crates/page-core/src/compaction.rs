@@ -69,6 +69,16 @@ pub fn may_defer_merge(run_count: usize, interval: Duration) -> bool {
     run_count <= 3 * MAX_RUN_COUNT && interval >= STEADY_CHECKPOINT_INTERVALS.start
 }
 
+/// Returns with how many parts of a server's merges in transfer a shard starts no further one, if its last two
+/// checkpoints were `interval` apart. Started parts cannot yield, so many would take the link from the next
+/// checkpoints. The limit doubles for every two excess runs, so that merges keep up where the link permits.
+pub fn compute_part_limit(run_count: usize, interval: Duration) -> usize {
+    match may_defer_merge(run_count, interval) {
+        true => 1 << run_count.saturating_sub(MAX_STEADY_RUN_COUNT).div_ceil(2),
+        false => usize::MAX,
+    }
+}
+
 /// Returns whether the merges of a shard yield the link to slow checkpoints. Frequent checkpoints are no
 /// exemption, because a full link causes them. Beyond this count, uncached reads cost more than the merge.
 pub fn must_merge_yield(run_count: usize) -> bool {
@@ -205,6 +215,14 @@ mod tests {
         let (delayed, prompt) = (simulate_shards(start), simulate_shards(end));
         println!("peak and sum: {delayed:?} with delays, {prompt:?} without");
         assert!(2 * delayed.0 <= prompt.0 && 5 * delayed.1 <= 4 * prompt.1);
+    }
+
+    #[test]
+    fn only_a_backlog_of_runs_or_a_bulk_load_gets_concurrent_parts() {
+        let steady = STEADY_CHECKPOINT_INTERVALS.start;
+        let limits = [15, 16, 18, 24, 25].map(|count| compute_part_limit(count, steady));
+        assert_eq!(limits, [1, 2, 4, 32, usize::MAX]);
+        assert_eq!(compute_part_limit(3, steady / 2), usize::MAX);
     }
 
     #[test]

@@ -18,8 +18,8 @@ pub use changes::{IMAGE_ALLOCATION_SIZES, PageChanges, compute_allocation_bytes}
 pub use checkpoint::{Checkpoint, ReplayPosition, TimelineCheckpoint};
 pub use compaction::{
     DEFERRED_PART_INTERVAL, MAX_DEFERRED_INTERVAL, RunSize, STEADY_CHECKPOINT_INTERVALS,
-    compute_deferred_pause, compute_min_run_count, compute_transfer_limit, is_checkpoint_slow,
-    may_defer_merge, must_merge_yield, plan_compaction,
+    compute_deferred_pause, compute_min_run_count, compute_part_limit, compute_transfer_limit,
+    is_checkpoint_slow, may_defer_merge, must_merge_yield, plan_compaction,
 };
 pub use delta::{
     DeltaMerger, Deltas, PageDelta, apply_delta, has_page_image, is_valid_delta, try_extend_delta,

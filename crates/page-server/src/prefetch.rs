@@ -171,7 +171,10 @@ async fn fetch_batch(
     };
     let byte_count = batch.get_request_bytes();
     let _permit = shared.prefetch_permits.acquire().await;
-    let _gate_permit = shared.prefetch_gate.acquire_permit(Instant::now()).await;
+    let _gate_permit = shared
+        .prefetch_gate
+        .acquire_permit(Instant::now(), usize::MAX)
+        .await;
     load_batch(cache, store, &shared.transfer_budget, batch).await?;
     shared.metrics.prefetched_bytes.inc_by(byte_count as u64);
     Ok(byte_count)

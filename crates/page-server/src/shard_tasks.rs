@@ -15,7 +15,7 @@ use walbroker_core::timeouts::HANDOVER_CHECKPOINT_TIMEOUT;
 use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_page_core::{
     Checkpoint, CheckpointView, STEADY_CHECKPOINT_INTERVALS, StoreTask, TaskEvent, TaskId,
-    WriteOutcome, compute_min_run_count, may_defer_merge, must_merge_yield,
+    WriteOutcome, compute_min_run_count, compute_part_limit, may_defer_merge, must_merge_yield,
 };
 use walbroker_proto::Identity;
 use walbroker_proto::v1::CheckpointShardRequest;
@@ -426,14 +426,22 @@ impl WriteContext for Worker {
         run_count: usize,
         queue_time: Instant,
     ) -> BoxFuture<'_, MergePermit> {
-        let may_defer = may_defer_merge(run_count, *self.checkpoint_interval.lock());
+        let interval = *self.checkpoint_interval.lock();
+        let (may_defer, limit) = (
+            may_defer_merge(run_count, interval),
+            compute_part_limit(run_count, interval),
+        );
         Box::pin(async move {
             if may_defer {
                 self.shared.merge_gate.wait_for_turn().await;
             }
             match must_merge_yield(run_count) {
-                true => Box::new(self.shared.merge_link_gate.acquire_permit(queue_time).await)
-                    as MergePermit,
+                true => Box::new(
+                    self.shared
+                        .merge_link_gate
+                        .acquire_permit(queue_time, limit)
+                        .await,
+                ) as MergePermit,
                 false => Box::new(()),
             }
         })

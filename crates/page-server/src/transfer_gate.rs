@@ -78,24 +78,28 @@ impl TransferGate {
     }
 
     /// Waits until the next transfer may start, in the order of `queue_time`. A checkpoint or a transfer that
-    /// never ends only slows the others.
-    pub(crate) async fn acquire_permit(&self, queue_time: Instant) -> TransferPermit {
+    /// never ends only slows the others. It also waits while `max_count` transfers count, whatever the checkpoints do.
+    pub(crate) async fn acquire_permit(
+        &self,
+        queue_time: Instant,
+        max_count: usize,
+    ) -> TransferPermit {
         let key = (queue_time, self.entry_count.fetch_add(1, Relaxed));
         self.queue.send_modify(|queue| _ = queue.insert(key));
         let (_entry, mut queue) = (QueueEntry { gate: self, key }, self.queue.subscribe());
         loop {
             drop(queue.wait_for(|queue| queue.first() == Some(&key)).await);
-            if let Some(permit) = self.try_acquire_permit() {
+            if let Some(permit) = self.try_acquire_permit(max_count) {
                 return permit;
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    fn try_acquire_permit(&self) -> Option<TransferPermit> {
+    fn try_acquire_permit(&self, max_count: usize) -> Option<TransferPermit> {
         let (start_time, mut expiries) = (Instant::now(), self.expiries.lock());
         expiries.retain(|expiry| *expiry.lock() > start_time);
-        (expiries.len() < self.compute_limit()).then(|| {
+        (expiries.len() < self.compute_limit().min(max_count)).then(|| {
             let expiry = Arc::new(Mutex::new(start_time + MAX_DEFERRED_INTERVAL));
             expiries.push(expiry.clone());
             TransferPermit {
@@ -123,7 +127,7 @@ mod tests {
             }
         };
         let run_transfer = async |&seconds| {
-            let _permit = gate.acquire_permit(Instant::now()).await;
+            let _permit = gate.acquire_permit(Instant::now(), usize::MAX).await;
             let start_seconds = start_time.elapsed().as_secs();
             sleep(Duration::from_secs(seconds)).await;
             start_seconds
@@ -146,7 +150,7 @@ mod tests {
             let (queue_time, mut upload) = (Instant::now(), None);
             for _ in 0..3 {
                 gate.record_slow_checkpoint();
-                let permit = gate.acquire_permit(queue_time).await;
+                let permit = gate.acquire_permit(queue_time, usize::MAX).await;
                 upload = Some(tokio::spawn(async move {
                     sleep(Duration::from_secs(1)).await;
                     drop(permit);
@@ -163,11 +167,19 @@ mod tests {
         let (gate, duration) = (TransferGate::default(), Duration::from_secs(2));
         gate.record_slow_checkpoint();
         (0..100).for_each(|_| gate.record_latency(Duration::from_millis(600)));
-        let permit = gate.acquire_permit(Instant::now()).await;
+        let permit = gate.acquire_permit(Instant::now(), usize::MAX).await;
         sleep(duration).await;
         drop(permit);
-        let next_permit = gate.try_acquire_permit();
-        assert!(next_permit.is_some() && gate.try_acquire_permit().is_none());
+        let next_permit = gate.try_acquire_permit(usize::MAX);
+        assert!(next_permit.is_some() && gate.try_acquire_permit(usize::MAX).is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn max_count_applies_without_a_slow_checkpoint() {
+        let gate = TransferGate::default();
+        let _permit = gate.acquire_permit(Instant::now(), 1).await;
+        assert!(gate.try_acquire_permit(1).is_none());
+        assert!(gate.try_acquire_permit(2).is_some());
     }
 
     #[tokio::test(start_paused = true)]
