@@ -27,13 +27,29 @@ Each row is one run, on a shared machine with a load average of 150 to 230.
 | Nine servers on 30 MB/s, and a rack's loss, for 240 s | Before, from the earlier journal | 94, and rising |
 | | **With all changes,** and with priority over the other work | 15. No read failed, and the link was 81% used |
 
-The last run ended before its shards' first large merges were due in most shards, so it does not show their steady state. My guess that the order alone would suffice at 600 ms was wrong.
+The rows of "all changes" lack the limit below. My guess that the order alone would suffice at 600 ms was wrong.
+
+## Merges that start together
+
+The last run had ended just as its large merges were due, so I repeated it for 470 s, without priority. **It failed: 1,229 of 72,890 reads timed out.** No checkpoint had been slow for a while, so no limit applied,
+and many shards started their merges at once. Started parts cannot yield. Checkpoints were pending for up to 47 s, and one server lost its shards for 90 s. The runs peaked at 19.
+
+A shard with a steady load now starts a part only while the server has none in transfer. That limit doubles for every two runs above 15, and ends above 24.
+The same fleet without the rack's loss, with checkpoints every 8 s, for 170 s, one run each:
+
+| Build | Failed store requests | Longest pending checkpoint, s | Runs at the end |
+|---|---|---|---|
+| Without the limit | 83 | 16 | 26, and rising |
+| **With it** | 1 | 1 | 25, and rising |
+
+Merges filled that link in both. I did not repeat the run of 470 s, nor the one at 600 ms.
 
 ## What remains
 
+- On a link that merges fill, runs still exceed 15, and I have not seen where they level off. Above 24 runs, merges may start together again.
 - A store that checkpoints alone overload answers small writes slowly too. Merges then yield only to checkpoints of up to 9.5 s.
 - The baseline starts at zero, and needs about 30 manifests.
 - A shard with over 64 runs still does not yield, which is what makes its merge finish on any link.
 
-Tests: `merge_that_has_started_ends_before_the_next_starts`, `merge_includes_the_runs_that_arrive_before_its_turn`, `merge_takes_no_cached_page_while_it_waits_for_memory`,
+Tests: `only_a_backlog_of_runs_or_a_bulk_load_gets_concurrent_parts`, `merge_that_has_started_ends_before_the_next_starts`, `merge_includes_the_runs_that_arrive_before_its_turn`, `merge_takes_no_cached_page_while_it_waits_for_memory`,
 `only_latency_without_background_transfers_excuses_a_long_checkpoint`, `transfer_that_only_waits_for_the_stores_latency_causes_no_pause`, `log_node_gets_an_early_checkpoint_only_if_that_releases_enough`.

@@ -204,4 +204,5 @@ When a server is lost, its follower's thread saturates, and readers hedge every 
 
 Four threads wake each other for each request, and a machine of the region has no core for them, so I kept one. Runtimes that each own some connections would avoid that cost, and need a change of the listener.
 
-**The slice's 1.2 cores are still missed.** A fifth of its cost is the scenario's reads, and about a quarter of the event loop is system calls and wake-ups, which only later delivery would reduce.
+**The slice's 1.2 cores are still missed.** For 80 s without a fault, it took 1.73 cores at `c8337474` and 1.56 after these changes and others of the same day, with 0.85 and 0.64 bytes of runs for each logged one. That is one run each, and ends before the large merges.
+A fifth of its cost is the scenario's reads, and about a quarter of the event loop is system calls and wake-ups, which only later delivery would reduce.
