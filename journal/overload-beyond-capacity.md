@@ -15,6 +15,30 @@ All figures are single runs on a machine that others loaded (load average 150 to
 | A hot timeline's weight followed its present backlog, which so decayed exponentially. After a large append it waited for several rounds. | Its commits took 18 to 22 s. | The weight follows the peak, and a turn costs at most 1 s of the queue. |
 | An iteration took 4,000 appends but started 128 reads for streams, the newest first. A commit that is 2 s late needs such a read. | Delivery took 23 s, and stayed late after the surge. | Streams are read in order, and clients get a sixteenth while they are behind. |
 
+## Results
+
+The surge lasts 120 s, and lasted 50 to 70 s in the runs before the changes. The capacities are nominal or estimated, not measured apart. The rows of uploads and of the zone's loss precede the last two changes, and the latter tolerated pauses of 4 s.
+
+| `overload-` | Before | Acknowledged | Failed reads | Longest delivery | Late commits | 30 s later |
+|---|---|---|---|---|---|---|
+| `uploads` | Uploads took 78 s, and commits 64 s at p99 | 12.2 MiB/s, the link's rate | 0 | 34 ms, and uploads 19 s | 0 | Normal |
+| `checkpoints` | 7,757 failed reads | 6.9 MiB/s on links of 12 MB/s, which also carry merges | 0 | 14 s | 0 | Commit p99 of up to 2.8 s |
+| `zone-loss` | Not run | 7.3 MiB/s | 0 | 9 s | 0 | Normal |
+| `page-memory` | 173 failed reads, and delivery of 39 s at 16 MiB/s | 5.5 MiB/s | 0 | 4.5 s | 0 | Commit p99 of up to 2.3 s |
+| `log-processors` | Not run in this form | 263,000 appends/s of about 350,000 | 0 | 4.4 s | 5,089 | Normal |
+| `page-processors` | Not run in this form | 166,000 appends/s | 528 | **102 s** | 420 | Delivery of 10 s, and then normal |
+
+**Only the uploads meet the aim of 80% without a broken promise.** What stands in the way:
+
+- **Page servers' processors.** Two earlier runs, in which every signal lowered the minimum, failed no read and delivered within 5 and 11 s, at 91,000 and 121,000 appends/s. The last has other changes too, and its
+  cause is not traced. The next thing to try is the flag for a backlog in the sockets that has lasted for seconds.
+- **Concurrent checkpoints share a slow link and end together,** so the rate swings, and their merges outlast the surge.
+- **With little memory, the forecast leaves capacity unused.** The previous build took more by pausing timelines for longer.
+- **A writer accepts up to 32 MiB in the first 3 s,** and the hottest timelines then commit late. The generator was also seconds late in both runs with limited processors.
+- **Offloading.** With `disk_budget` at 3 GiB, offloads and merges took 60% of the log nodes' CPU, goodput fell from 450,000 to 60,000 appends/s, and 65 reads failed. It had not recovered after 40 s.
+
+`region-double` and `triple-load` were not repeated.
+
 ## Rejected and wrong guesses
 
 - **A rate in the consumer's signal** would need a new request, which a log node of 0.6.0 refuses.
