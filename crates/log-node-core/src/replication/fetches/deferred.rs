@@ -163,15 +163,16 @@ impl DeferredFetches {
         let Some(queue) = self.donors.get_mut(&donor) else {
             return;
         };
-        queue.resume_time = now + pause.min(MAX_PAUSE);
-        let Some(fetch) = self
-            .active
-            .get(&timeline)
-            .filter(|fetch| fetch.donor == donor)
-        else {
+        let fetch = (self.active.get(&timeline)).filter(|fetch| fetch.donor == donor);
+        let answer_delay = fetch.map_or(Duration::ZERO, |fetch| now - fetch.start_time);
+        // The next fetch costs the donor nothing until it is answered. Without this, every window of a
+        // distant donor would end in a pause, and so stay at its minimum.
+        let pause = pause.min(MAX_PAUSE).saturating_sub(answer_delay);
+        queue.resume_time = now + pause;
+        let Some(fetch) = fetch else {
             return;
         };
-        if !pause.is_zero() || now - fetch.start_time > MAX_ANSWER_DELAY {
+        if !pause.is_zero() || answer_delay > MAX_ANSWER_DELAY {
             let window_bytes = queue.window_bytes.saturating_sub(fetch.byte_count / 2);
             queue.window_bytes = window_bytes.max(MIN_WINDOW_BYTES);
         } else {

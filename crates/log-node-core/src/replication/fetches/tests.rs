@@ -204,6 +204,22 @@ fn donor_without_slack_gets_one_window_after_each_pause() {
 }
 
 #[test]
+fn pause_within_the_round_trip_does_not_limit_the_window() {
+    let mut lagging = LaggingNode::start(2000, 100);
+    lagging.pause_micros = 20_000;
+    let [first_count, _] = lagging.count_unanswered();
+    for _ in 0..4 {
+        lagging.advance_clock(Duration::from_millis(100));
+        lagging.answer_fetches(PEERS[0]);
+    }
+    let [last_count, _] = lagging.count_unanswered();
+    assert!(
+        last_count >= 15 * first_count,
+        "{first_count}, {last_count}"
+    );
+}
+
+#[test]
 fn replica_that_has_advanced_catches_up_before_the_next_one_starts() {
     let mut lagging = LaggingNode::start(10, 4 << 20);
     let timeline = lagging.unanswered[&PEERS[0]][0].0;
