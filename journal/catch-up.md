@@ -1,5 +1,7 @@
 # Rebuild and catch-up
 
+[Slack](slack.md) has since replaced the window of 96 fetches.
+
 ## Rebuilding an empty disk
 
 A node's 6,667 replicas should return at half or more of the limiting disk or link bandwidth, with commit p99 within
