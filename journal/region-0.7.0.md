@@ -57,3 +57,7 @@ The question was whether catch-up finishes once it is paced by slack, when each 
 
 **It did not.** No append failed when calm, or in the loss's last 10 s. Two seconds after the return 25% failed, and 10% to 14% until the end, 58 s later. Returned nodes received 37 to 62 MB/s of live appends,
 and kept 1 to 34. Waiting for the donors' slack was circular, because they lacked it for want of the third replica.
+
+## The region after the work on speed, at `20225e06`
+
+The question: does the region now recover from a zone's return at its whole load, and what remains of the loss's tail at a third of it?
