@@ -294,8 +294,7 @@ impl LogNode {
                 self.maintain_sweeps();
             }
             Completion::Audit { timeline, is_found } => {
-                let audits = &mut self.context.archiver.audits;
-                audits.finish_audit(now, timeline, is_found)
+                self.handle_audit_result(timeline, is_found)
             }
             Completion::ChangeAdmission => self.context.exclusion.finish_commit(now),
             Completion::ProbeStore { is_writable } => {

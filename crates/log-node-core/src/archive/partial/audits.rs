@@ -76,6 +76,18 @@ fn advance_cursor(
 }
 
 impl LogNode {
+    pub(crate) fn handle_audit_result(&mut self, timeline: TimelineId, is_found: Option<bool>) {
+        let (now, archiver) = (self.context.now, &mut self.context.archiver);
+        // Each read of lost bytes has stored its own range again, and those objects overlap.
+        if is_found == Some(true)
+            && archiver.audits.is_denied(timeline)
+            && let Some(spec) = self.context.holds.catalog.get_timeline(timeline)
+        {
+            archiver.sweeps.schedule_sweep(now, &spec);
+        }
+        archiver.audits.finish_audit(now, timeline, is_found);
+    }
+
     pub(super) fn maintain_audits(&mut self) {
         let context = &mut self.context;
         let (now, audits) = (context.now, &mut context.archiver.audits);
