@@ -1,13 +1,13 @@
 //! Looks for lost snapshots, and remembers those that it, a read or an expiry has found until they are restored or unused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
-use walbroker_catalog::Catalog;
+use walbroker_catalog::{Catalog, ConsumerSpec};
 use walbroker_core::{NodeId, ShardId};
 use walbroker_page_core::{Layer, PageHistory};
 
@@ -21,6 +21,8 @@ const CHECK_INTERVAL_FACTOR: u32 = 10;
 
 /// Each interval reads the index of one snapshot, and a few bytes of each of its parts.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+/// A scrub's lookups in the catalog delay reads of past pages, so the next one waits for this multiple of them.
+const SCRUB_INTERVAL_FACTOR: u32 = 100;
 
 #[derive(Default)]
 pub(crate) struct LostSnapshots(Mutex<BTreeMap<Layer, ShardId>>);
@@ -59,15 +61,17 @@ pub(super) async fn check_lost_snapshots(shared: Arc<Shared>) {
 /// Checks the snapshots of this server's shards in random order, because nothing else may ever read them.
 pub(super) async fn scrub_snapshots(shared: Arc<Shared>) {
     let (store, mut unchecked) = (shared.catalog.get_store(), Vec::new());
+    let mut interval = SCRUB_INTERVAL;
     loop {
-        sleep(SCRUB_INTERVAL).await;
-        let catalog = shared.catalog.get_catalog();
+        sleep(interval).await;
+        let (start_time, catalog) = (Instant::now(), shared.catalog.get_catalog());
         unchecked.retain(|&(snapshot, _)| is_needed(&catalog, snapshot));
         if unchecked.is_empty() {
             unchecked = list_snapshots(&catalog, shared.node);
             unchecked.shuffle(&mut rand::rng());
         }
         drop(catalog);
+        interval = SCRUB_INTERVAL.max(start_time.elapsed() * SCRUB_INTERVAL_FACTOR);
         // The catalog gives a snapshot up before it is deleted, so only a later version proves a loss.
         if let Some((snapshot, shard)) = unchecked.pop()
             && let Ok(None) = store.load_complete_snapshot(shard, snapshot).await
@@ -78,15 +82,18 @@ pub(super) async fn scrub_snapshots(shared: Arc<Shared>) {
     }
 }
 
+/// Only expired timelines and their branches have snapshots, and a shard's listing would scan the whole catalog.
 fn list_snapshots(catalog: &Catalog, owner: NodeId) -> Vec<(Layer, ShardId)> {
-    let list_shard_snapshots = |shard| {
-        let specs = catalog.iter_shard_timelines(shard);
-        specs.filter_map(move |spec| {
+    let specs = catalog
+        .iter_expired_timelines()
+        .chain(catalog.iter_branches());
+    let snapshots = specs.filter_map(|spec| match spec.consumer {
+        ConsumerSpec::Shard(shard) if catalog.get_shard(shard)?.owner == owner => {
             Some((PageHistory::new(catalog, &spec).find_snapshot()?, shard))
-        })
-    };
-    let shards = catalog.iter_shards().filter(|shard| shard.owner == owner);
-    Vec::from_iter(shards.map(|shard| shard.id).flat_map(list_shard_snapshots))
+        }
+        _ => None,
+    });
+    Vec::from_iter(BTreeSet::from_iter(snapshots))
 }
 
 fn is_needed(catalog: &Catalog, snapshot: Layer) -> bool {
