@@ -61,3 +61,43 @@ and kept 1 to 34. Waiting for the donors' slack was circular, because they lacke
 ## The region after the work on speed, at `20225e06`
 
 The question: does the region now recover from a zone's return at its whole load, and what remains of the loss's tail at a third of it?
+
+Sizes, settings and method are the same, on other machines, which lost about as much to their hosts. The run measures the changes only together. The third of the load followed the whole load on the same fleet.
+
+| Phase | 50% / 90% / last | Single requests, p50 / p99 | Limit | Event loop; page server's main thread | Why the last were last |
+|---|---|---|---|---|---|
+| Creation through the nodes | 182 / 184 / 185 s | 20,000 timelines: 5.6 / 7.1 s, at one generator | 5 s | | No tail: all wait for the committer |
+| Opening a million timelines | 6.5 / 8.9 / 18 s | | 5 s | | Not traced |
+| **All appends** | Each generator's commit p99 | Commit; delivery stall; failed appends | | | |
+| Steady load | 0.8 / 3.3 / 15 s | 25 ms / 2.1 s; 320 ms / 5.4 s; **1.6%** | 4.1 / 36 ms | 35 / 19 / 5 / 22; 35 / 23 / 0 / 29 | Slow or busy log nodes lag on up to 31,000 replicas |
+| A zone's loss for 20 s | 3.5 / 15 / 27 s | 38 ms / 9.4 s; 737 ms / 10 s; **8.1%** | 3.1 / 21 ms | 35 / 18 / 3 / 23; 34 / 16 / 0 / 35 | Those nodes are then in every quorum |
+| Its return | 8.9 / 15 / 23 s | 197 ms / 10 s; 1.4 / 14 s; **12%** | 3.8 / 27 ms | 54 / 16 / 1 / 23; 37 / 16 / 0 / 34 | Catch-up takes 20 / 40 s, and two nodes never finish |
+| 50 to 70 s later | 5.6 / 11 / 12 s | 32 ms / 8.3 s; 104 ms / 4.5 s; **5.3%** | 4.2 / 35 ms | 39 / 18 / 5 / 23; 39 / 12 / 0 / 34 | Some log nodes of each zone that I looked at still lag |
+| **A third** | | | | | |
+| Steady load | 40 / 63 / 121 ms | 10 / 57 ms; 17 / 90 ms; none | 4.3 / 29 ms | 30 / 24 / 15 / 18; 30 / 13 / 0 / 29 | Within twice the network's tail |
+| A zone's loss for 20 s | 80 / 176 / 217 ms | 15 / 109 ms; 34 / 868 ms; none | 2.6 / 19 ms | 35 / 21 / 13 / 15; 31 / 10 / 0 / 30 | Page servers: see below |
+| Its return | 0.5 / 1.4 / 2.6 s | 21 / 967 ms; 32 / 754 ms; 511 of 20 million | 3.1 / 39 ms | 46 / 19 / 8 / 17; 35 / 11 / 0 / 30 | Catch-up takes 13 / 17 s, and one node does not finish |
+
+A node has caught up once under 1% of its awake replicas lag. No read was wrong, 9 timed out in these windows, and every active timeline reopened with all that the whole load had acknowledged.
+
+### What changed
+
+- **Catch-up finishes:** on 28 of 30 nodes, against none. A minute after the return, 5.3% of the appends fail instead of 13%. Nine reads timed out instead of 2,100.
+- **More appends fail before that:** 1.6% instead of 0.15% when calm, and 8.1% instead of 4.4% in the loss. A writer under a lasting overload now [buffers only 1 to 2 s](overload-beyond-capacity.md), which is the likely cause.
+  The machines differ too, and one run cannot separate the two. The commit p99 did not clearly gain from it.
+- Page servers send 1.45 GB/s instead of 1.93, and a log node reads 6 MB/s from its disk instead of 26.
+- **Neither role takes fewer cores.** A log node's checkpoints now spend 0.18 cores in the kernel, on fresh pages of the page cache, and 0.06 at the end. Page servers lost 0.3 cores to
+  [a regression](bug-snapshot-scrub-scans-catalog.md), which was fixed after this run.
+- **The loss's tail at a third of the load is worse than with 0.6.0,** 868 ms against 336, and it is the page servers': commits took only 109 ms. Their sends rose from 15 to 55 MB/s as they claimed the lost zone's shards,
+  and their main thread waited for a processor for 30% of the time. The regression's 0.4 cores were part of that.
+
+## What stands in the way
+
+| Obstacle | The measurement |
+|---|---|
+| The machines have no slack at the whole load | The busiest tenth use 2.8 to 3.3 cores, which is all that they get. Loops wait for a processor for 22% to 35% of the time |
+| Nothing moves load off a slow or busy log node | Nodes append from under 30 to over 70 MB/s, and one that lags when calm stops its timelines in the loss |
+| A loss makes survivors checkpoint the claimed shards at once | Page servers' sends nearly double at the whole load, and more than triple at a third |
+| Fresh memory is slow on these hosts | Its clearing is 18% of a page server in the first minute |
+| A commit has a fixed cost for each connection | At a third of the appends, the event loop is as busy as with all: 54% |
+| The network | A bare round trip's p99 is 19 to 39 ms, so these machines can hardly confirm the target of 30 ms |
