@@ -19,3 +19,16 @@ its start. The scrubber also asks for a check when it misses a segment.
 **Wrong guess.** That node 2 merely had no counter or segment as evidence. That was true, but the catalog alone should have sufficed.
 
 **Test.** `restored_store_that_receives_the_last_batch_late_suspends_every_node`. Without the fix, it gives the same log. A later run of the original test had a late batch by itself.
+
+## The new test failed once (the remainder is open)
+
+In a full run, node 2 again was never suspended, and the others only for their own objects. So the last two batches both existed. The directory was gone, and this is again an inference: the test copied one batch,
+and a report of its deletion arrived late as a second. That is the remainder above, which the test did not mean to cover.
+
+**The test's set-up changed:** it waits until the deletion is settled before it copies the batch. Its assertions are the same. The remainder has `known_issue_two_late_batches_hide_the_gap_of_a_restored_chain`.
+
+| Fix that was considered, and not built | Objection |
+|---|---|
+| Check the last eight batches | A recovered backup can lack batches below its snapshot, so a sound store would be refused |
+| Also check the position of the previous check | It is forgotten at a restart, where the node must refuse too |
+| List the batches from the latest snapshot on, and confirm a gap with a GET | None. It is the next thing to try |

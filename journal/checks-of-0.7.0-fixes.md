@@ -48,3 +48,20 @@ No other tester has checked that change. The test of the address space limit sho
 - `init --branch` reads all WAL after a recorded backup of a standby, and cannot tell whether that backup spans the target.
 - The Node client throws if its certificate files are absent at the moment of a move.
 - Healthy upload retries may queue behind hanging keys after an outage.
+
+## Tests that changed with the work on speed
+
+A model that wrote none of them compared the changed tests by reading. No earlier scenario changed. These are weaker than before, and are not yet restored:
+
+| Test | What it lost |
+|---|---|
+| `writers_that_obey_the_signal_use_the_memory_and_cause_no_long_pause` | That small or young checkpoints give no signal. It tolerates pauses of 2 s instead of none |
+| `quiet_replicas_catch_up_once_each_from_peers_with_slack` | It bounds only the first window |
+| `simulate_shards` | Twelve of 16 shards may have more runs, on purpose |
+| Every scenario without a `memory_limit` | Its page servers have twice the memory, as the new default has |
+| `limited_tenant_with_many_timelines_leaves_a_gateways_buffer_to_a_later_one` | The direct writer's case |
+| The upload of a node that has missed a retirement | Its assertions on the objects |
+| `every_query_of_a_burst_reaches_a_node_that_takes_them_late` | That the ids are distinct |
+
+The two new scenarios of limited processors were changed after they had failed. `overload-log-processors` got a `disk_budget` of 10 GiB instead of 3, which avoids a failure to recover, and a larger surge.
+`overload-page-processors` got a smaller surge, a larger disk and a `segment_size`. `--set fleet.disk_budget=3GiB` restores the first one's disk.

@@ -467,6 +467,12 @@ async fn restore_and_recover_store(has_late_batch: bool) {
     retained.wait_for_segments(&client, false).await;
 
     if has_late_batch {
+        // A report of the deletion that is in flight would be a second late batch, which is a known issue.
+        wait_until("the deletion is settled", async || {
+            let catalog = administrator.refresh_catalog().await.unwrap();
+            catalog.iter_unsettled_deletions().next().is_none()
+        })
+        .await;
         let catalog = administrator.refresh_catalog().await.unwrap();
         let key = format_batch_key(catalog.get_version());
         std::fs::copy(store.join(&key), backup.join(&key)).unwrap();

@@ -389,3 +389,19 @@ async fn known_issue_recovery_writes_a_batch_for_each_version_that_its_backup_la
     open_store(&backup).recover_catalog(&known).await.unwrap();
     assert!(count_batches() >= previous_count + 40);
 }
+
+#[tokio::test]
+async fn known_issue_two_late_batches_hide_the_gap_of_a_restored_chain() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let administrator = create_cluster(&store).await;
+    for id in 0..2 {
+        churn_timelines(&administrator, id..id + 1).await;
+    }
+    let position = administrator.get_catalog().get_position();
+    for (distance, is_accepted) in [(2, true), (1, false)] {
+        let key = format!("catalog/batches/{:020}", position.version.0 - distance);
+        assert!(fixture.service.remove_object(&key));
+        assert_eq!(store.check_chain_end(position).await.is_ok(), is_accepted);
+    }
+}
