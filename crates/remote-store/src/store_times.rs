@@ -17,6 +17,9 @@ use crate::segments::UPLOAD_TIME_ATTRIBUTE;
 use crate::store::ObjectPart;
 use crate::{RemoteStore, StoreError};
 
+/// An uploader's time that is further ahead of this machine's clock proves that one of the two is wrong.
+const MAX_CLOCK_SKEW_SECONDS: u64 = 30;
+
 /// A reading of the store's clock and of this machine's, in whole seconds.
 #[derive(Clone, Copy, Debug)]
 pub struct ClockReading {
@@ -75,7 +78,8 @@ impl RemoteStore {
         Ok(())
     }
 
-    /// Returns the later of the uploader's time and the store's, on this machine's clock.
+    /// Returns the later of the uploader's time and the store's, on this machine's clock. If the first is in the
+    /// future, it would delay the expiry without a bound, and only a second wrong clock could falsify the store's.
     fn find_segment_time(&self, part: &ObjectPart, lag_seconds: Option<i64>) -> Option<u64> {
         let store_seconds = u64::try_from(part.modified_seconds).ok()?;
         let upload_seconds = match part.attributes.get(&UPLOAD_TIME_ATTRIBUTE) {
@@ -84,6 +88,9 @@ impl RemoteStore {
             None => return None,
         };
         let store_seconds = store_seconds.saturating_add_signed(lag_seconds.unwrap_or(0));
+        if lag_seconds.is_some() && upload_seconds > get_unix_seconds() + MAX_CLOCK_SKEW_SECONDS {
+            return Some(store_seconds);
+        }
         Some(store_seconds.max(upload_seconds))
     }
 
@@ -100,6 +107,32 @@ impl RemoteStore {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_upload_time_in_the_future_yields_to_the_stores() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&crate::StoreSettings::from_directory(&directory)).unwrap();
+        let now = get_unix_seconds();
+        for (upload_seconds, lag_seconds, expected_seconds) in [
+            (now + 10, Some(0), now + 10),
+            (now + 3600, Some(0), 1000),
+            (now + 3600, None, now + 3600),
+        ] {
+            let part = ObjectPart {
+                attributes: [(UPLOAD_TIME_ATTRIBUTE, upload_seconds.to_string())]
+                    .into_iter()
+                    .collect(),
+                modified_seconds: 1000,
+                data: Bytes::new(),
+                object_bytes: 0,
+                version: None,
+            };
+            assert_eq!(
+                store.find_segment_time(&part, lag_seconds),
+                Some(expected_seconds)
+            );
+        }
+    }
 
     #[test]
     fn file_has_the_later_of_its_own_time_and_the_uploaders() {

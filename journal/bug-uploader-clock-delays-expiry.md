@@ -1,0 +1,14 @@
+# An uploader's clock that was ahead delayed an expiry
+
+**Found by** `log_expires_safely_under_random_faults`, in one run. It was a regression of the unreleased uploader's time in each segment.
+
+**Symptom.** Two idle timelines had not expired their first segment 90 s after the load, with a `max_age` of 3 s.
+
+**Cause.** A node had uploaded both segments 12 ms after its clock had jumped 296 s ahead. A segment is as young as the later of two clocks shows. A later segment dates one that is in the future,
+but an idle timeline has none that the search may use. So the delay equals the clock's error, however large.
+
+**Fix.** An uploader's time over 30 s in the future yields to the store's, if the store's clock has been read. One clock is then proved wrong, so an early expiry needs a second.
+
+**What remains.** A directory store keeps only the later of the two times, so there the delay stays.
+
+**Test.** `only_an_upload_time_in_the_future_yields_to_the_stores`. It was not run without the fix.
