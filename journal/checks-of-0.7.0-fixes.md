@@ -65,3 +65,20 @@ A model that wrote none of them compared the changed tests by reading. No earlie
 
 The two new scenarios of limited processors were changed after they had failed. `overload-log-processors` got a `disk_budget` of 10 GiB instead of 3, which avoids a failure to recover, and a larger surge.
 `overload-page-processors` got a smaller surge, a larger disk and a `segment_size`. `--set fleet.disk_budget=3GiB` restores the first one's disk.
+
+## Cases after the work on speed
+
+All ran once on a release build of `20225e06`, 24 at a time.
+
+| Cases | Pass | Others |
+|---|---|---|
+| Lost data | 31 of 32 | As above |
+| Wrong answers and security | 26 of 26 | |
+| Limits | 14 of 15 | `slow-timelines-delay-other-uploads`: below |
+| Hangs and other promises | 17 of 36 | Known issues, and the two set-ups above |
+| Bugs of earlier releases | 197 of 205 | The four known issues and two set-ups above. `full-file-system-times-out`, which has often failed before. `compaction-backlog`: below |
+
+Two are regressions, open and without a test:
+
+- **`slow-timelines-delay-other-uploads`:** one of 24 segments took 45 s, against 30. In two more pairs of runs, the longest took 33 and 28 s, and 19 and 17 s at `c8337474`. The cause is not traced.
+- **`compaction-backlog`:** a shard stored 3.7 times its pages, against the case's 3.5. That is the price of [later merges](checkpoint-bytes.md).

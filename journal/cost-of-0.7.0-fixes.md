@@ -37,3 +37,5 @@ These medians after the fixes lie outside the range before them:
 
 Three runs neither prove nor exclude that the fixes cause the higher commit latency. The third run matches the earlier commit, and [builds before the fixes](performance-0.6.0.md) had a calm p99 of 6 to 293 ms
 in other runs of this scenario. The 2,851 ms is nearly ten times the worst of those. Disk latency was not recorded.
+
+[Later runs](gains-of-0.7.0.md), after the log store had learned to pace its background work, had a calm p99 of 5.4 and 5.8 ms. That is two runs, and proves no cause.
