@@ -82,3 +82,8 @@ Two are regressions, open and without a test:
 
 - **`slow-timelines-delay-other-uploads`:** one of 24 segments took 45 s, against 30. In two more pairs of runs, the longest took 33 and 28 s, and 19 and 17 s at `c8337474`. The cause is not traced.
 - **`compaction-backlog`:** a shard stored 3.7 times its pages, against the case's 3.5. That is the price of [later merges](checkpoint-bytes.md).
+
+## A set-up that raced with an exclusion
+
+`preview_reports_a_timeline_whose_replica_has_missed_uploads_as_unchecked` needs a stopped node to return verified without its peers. In one full run the node was away for 5 s, and was excluded, so it waited for them.
+The test now builds another cluster if the node reports its exclusion. Its assertion is the same. **No second reader has checked that change.**

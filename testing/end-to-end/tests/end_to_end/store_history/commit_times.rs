@@ -331,6 +331,16 @@ async fn known_issue_segment_without_an_upload_time_expires_by_the_stores_clock_
 
 #[tokio::test]
 async fn preview_reports_a_timeline_whose_replica_has_missed_uploads_as_unchecked() {
+    for _ in 0..10 {
+        if let Some(unchecked_count) = preview_through_lagging_replica().await {
+            return assert_eq!(unchecked_count, 1);
+        }
+    }
+    panic!("the stopped node was excluded in each of 10 clusters");
+}
+
+/// Returns the unchecked timelines, or `None` if the node was excluded, and so needs its peers to be verified.
+async fn preview_through_lagging_replica() -> Option<u64> {
     // The fourth node keeps the catalog available.
     let (mut cluster, client, _service) = start_on_service(4).await;
     let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
@@ -352,19 +362,30 @@ async fn preview_reports_a_timeline_whose_replica_has_missed_uploads_as_unchecke
         cluster.stop_node(name).await.unwrap();
     }
     cluster.start_node(members[0]).await.unwrap();
-    wait_until("the replica is verified", async || {
-        let node = members[0].get_node_id().unwrap();
-        let state = client.get_reader().get_replica_state(node, log.timeline);
-        state.await.is_ok_and(|state| state.progress.is_verified)
-    })
+    let mut is_excluded = false;
+    wait_until(
+        "the replica is verified, or its node is excluded",
+        async || {
+            let metric = cluster
+                .get_node(members[0])
+                .fetch_metric("walbroker_log_node_excluded");
+            is_excluded = metric.await.is_ok_and(|value| value > 0.0);
+            let node = members[0].get_node_id().unwrap();
+            let state = client.get_reader().get_replica_state(node, log.timeline);
+            is_excluded || state.await.is_ok_and(|state| state.progress.is_verified)
+        },
+    )
     .await;
+    if is_excluded {
+        return None;
+    }
     let mut preview = None;
     wait_until("the node answers", async || {
         preview = preview_policy().await;
         preview.is_some()
     })
     .await;
-    assert_eq!(preview.unwrap().unchecked_timeline_count, 1);
+    preview.map(|preview| preview.unchecked_timeline_count)
 }
 
 #[tokio::test]
