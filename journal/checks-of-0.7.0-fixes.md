@@ -86,4 +86,4 @@ Two are regressions, open and without a test:
 ## A set-up that raced with an exclusion
 
 `preview_reports_a_timeline_whose_replica_has_missed_uploads_as_unchecked` needs a stopped node to return verified without its peers. In one full run the node was away for 5 s, and was excluded, so it waited for them.
-The test now builds another cluster if the node reports its exclusion. Its assertion is the same. **No second reader has checked that change.**
+The test now builds another cluster if the node reports its exclusion. Its assertion is the same. A second model read that change, and found it as strict.

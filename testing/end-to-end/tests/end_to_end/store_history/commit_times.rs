@@ -339,7 +339,7 @@ async fn preview_reports_a_timeline_whose_replica_has_missed_uploads_as_unchecke
     panic!("the stopped node was excluded in each of 10 clusters");
 }
 
-/// Returns the unchecked timelines, or `None` if the node was excluded, and so needs its peers to be verified.
+/// Returns the unchecked timelines, or `None` if the node was excluded, and so needs its peers to be readmitted.
 async fn preview_through_lagging_replica() -> Option<u64> {
     // The fourth node keeps the catalog available.
     let (mut cluster, client, _service) = start_on_service(4).await;
