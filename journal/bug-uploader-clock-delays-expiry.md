@@ -9,6 +9,8 @@ but an idle timeline has none that the search may use. So the delay equals the c
 
 **Fix.** An uploader's time over 30 s in the future yields to the store's, if the store's clock has been read. One clock is then proved wrong, so an early expiry needs a second.
 
+**Cost.** No request or format changes. While an uploader's time is in the future, only the store's clock protects that segment.
+
 **What remains.** A directory store keeps only the later of the two times, so there the delay stays.
 
 **Test.** `only_an_upload_time_in_the_future_yields_to_the_stores`. It was not run without the fix. The scenario failed 3 of 12 parallel runs before, one of them at `c8337474`, and none of 12 after.
