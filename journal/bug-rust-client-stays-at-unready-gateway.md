@@ -1,11 +1,13 @@
-# Behind one address, the Rust client stays at a gateway that reaches no log node
+# Behind one address, the Rust client stayed at a gateway that reached no log node
 
 **Found by.** A model tester who compared the product with public reports of other systems.
 
-**Symptom.** Calls fail with "the gateway reaches no log node", while a new client commits through the same address.
+**Symptom.** Calls failed with "the gateway reaches no log node", while a new client committed through the same address.
 
-**Cause.** The gateway answers pings and keeps the connection. `leave_gateway` only advances an index, which selects the same channel. The Python and Node clients replace theirs.
+**Cause.** The gateway answers pings and keeps the connection. `leave_gateway` only advanced an index, which selected the same channel. The Python and Node clients replace theirs.
 
-**Open.** No fix has been tried in Rust. It could replace a channel after repeated `unavailable`.
+**Fix.** After `unavailable`, or the end of a session, later calls get a new connection to that address. Calls in progress keep theirs.
 
-**Test.** `known_issue_rust_client_keeps_its_connection_to_an_unready_gateway`. It fails without the partition.
+**Cost.** Up to one handshake a second for each address while calls fail. Behind a load balancer, a later opening can reach another gateway than the session, which costs that timeline one more election.
+
+**Test.** The row `UnreadyGateway` of the fault table in `client_faults.rs`, which runs all three clients.

@@ -18,11 +18,14 @@ const CHANNEL_OPTIONS = {
   "grpc.use_local_subchannel_pool": 1,
   // Pings end the calls of a frozen gateway.
   "grpc.keepalive_time_ms": 1000,
-  "grpc.keepalive_timeout_ms": 2000,
   "grpc.initial_reconnect_backoff_ms": 100,
   "grpc.max_reconnect_backoff_ms": 1000,
 };
 const CONNECT_TIMEOUT_MS = 2000;
+const MIN_PING_TIMEOUT_MS = 2000;
+const MAX_PING_TIMEOUT_MS = 32_000;
+/** A ping timeout repeats the previous one if its ping was sent within this time after that. */
+const SILENCE_INTERVAL_MS = 10_000;
 const MIN_RETRY_DELAY_MS = 10;
 const MAX_RETRY_DELAY_MS = 500;
 /** gRPC throws for a very distant deadline. */
@@ -45,6 +48,8 @@ export class Client {
   #tlsDirectory;
   #timeoutMs;
   #index = 0;
+  #pingTimeoutMs = MIN_PING_TIMEOUT_MS;
+  #silenceTime = 0;
   #channel;
   #isClosed = false;
 
@@ -151,7 +156,24 @@ export class Client {
   /** A new channel resolves the name, reads the certificate and asks a load balancer again. */
   #openChannel() {
     const credentials = this.#tlsDirectory ? readCredentials(this.#tlsDirectory) : grpc.credentials.createInsecure();
-    return new grpc.Client(this.#gateways[this.#index], credentials, CHANNEL_OPTIONS);
+    const options = { ...CHANNEL_OPTIONS, "grpc.keepalive_timeout_ms": this.#pingTimeoutMs };
+    return new grpc.Client(this.#gateways[this.#index], credentials, options);
+  }
+
+  /**
+   * gRPC counts only a ping's answer, which waits behind the messages on a slow link. One silent channel suggests a
+   * frozen gateway, and two in a row suggest such a link.
+   * @param {boolean} isSilent
+   */
+  #updatePingTimeout(isSilent) {
+    if (Date.now() > this.#silenceTime + SILENCE_INTERVAL_MS + this.#pingTimeoutMs) {
+      this.#pingTimeoutMs = MIN_PING_TIMEOUT_MS;
+    } else if (isSilent) {
+      this.#pingTimeoutMs = Math.min(4 * this.#pingTimeoutMs, MAX_PING_TIMEOUT_MS);
+    }
+    if (isSilent) {
+      this.#silenceTime = Date.now();
+    }
   }
 
   /**
@@ -174,6 +196,7 @@ export class Client {
     // Calls that fail together move together, because each move costs a writer an election.
     if (CONNECTION_CODES.includes(getCode(error)) && this.#channel === channel) {
       this.#index = (this.#index + 1) % this.#gateways.length;
+      this.#updatePingTimeout(/** @type {grpc.ServiceError} */ (cause).details === "Connection dropped");
       this.#channel = this.#openChannel();
       // Its calls in progress continue.
       channel.close();

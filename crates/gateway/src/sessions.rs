@@ -69,7 +69,7 @@ pub(crate) fn start_session(
 
 #[derive(Default)]
 struct Activity {
-    /// The reader has a batch whose last append it has not submitted.
+    /// The reader has a batch whose last append it has not submitted, or an empty batch has announced one.
     has_batch: AtomicBool,
     /// The sender has a timer, so a new batch need not wake it.
     has_timer: AtomicBool,
@@ -95,10 +95,13 @@ impl RequestReader {
             if !self.activity.has_timer.swap(true, Ordering::SeqCst) {
                 self.call.response_signal.notify_one();
             }
+            let is_announcement = batch.is_empty();
             while !batch.is_empty() {
                 self.submit_slice(&mut batch).await?;
             }
-            self.activity.has_batch.store(false, Ordering::SeqCst);
+            self.activity
+                .has_batch
+                .store(is_announcement, Ordering::SeqCst);
         }
         Err(Failure::new(Reason::Unavailable, "the gateway is shutting down").into())
     }

@@ -1,5 +1,6 @@
 """Repeats calls across several gateways."""
 
+import math
 import os
 import random
 import threading
@@ -25,24 +26,31 @@ _CHANNEL_OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),
     # Pings end the calls of a frozen gateway, and the connect timeout skips it afterwards.
     ("grpc.keepalive_time_ms", 1000),
-    ("grpc.keepalive_timeout_ms", 2000),
-    ("grpc.http2.ping_timeout_ms", 2000),
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.min_reconnect_backoff_ms", 2000),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
 ]
+_MIN_PING_TIMEOUT = 2
+_MAX_PING_TIMEOUT = 32
+# A ping timeout repeats the previous one if its ping was sent within this time after that.
+_SILENCE_INTERVAL = 10
 _MIN_RETRY_DELAY = 0.01
 _MAX_RETRY_DELAY = 0.5
 # gRPC takes a very distant deadline for a past one.
 _MAX_ATTEMPT_TIMEOUT = 86400.0
 
 
-def _open_channel(address: str, tls_directory: Path | None) -> grpc.Channel:
+def _open_channel(address: str, tls_directory: Path | None, ping_timeout: int) -> grpc.Channel:
+    options = [
+        *_CHANNEL_OPTIONS,
+        ("grpc.keepalive_timeout_ms", 1000 * ping_timeout),
+        ("grpc.http2.ping_timeout_ms", 1000 * ping_timeout),
+    ]
     if tls_directory is None:
-        return grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        return grpc.insecure_channel(address, options)
     files = ((tls_directory / name).read_bytes() for name in ("ca.pem", "key.pem", "cert.pem"))
-    return grpc.secure_channel(address, grpc.ssl_channel_credentials(*files), _CHANNEL_OPTIONS)
+    return grpc.secure_channel(address, grpc.ssl_channel_credentials(*files), options)
 
 
 @dataclass
@@ -63,7 +71,9 @@ class Gateways:
         self._addresses = addresses
         self._tls_directory = tls_directory
         self._timeout = timeout
-        self._current = (0, _open_channel(addresses[0], tls_directory))
+        self._ping_timeout = _MIN_PING_TIMEOUT
+        self._silence_time = -math.inf
+        self._current = (0, _open_channel(addresses[0], tls_directory, self._ping_timeout))
         # A replaced channel closes itself once its last call has ended.
         self._channels = weakref.WeakSet([self._current[1]])
         self._lock = threading.Lock()
@@ -141,7 +151,7 @@ class Gateways:
             # The deadline has cut the last attempt short, so an earlier one names the cause.
             error = attempts.last_answer or error
         if error.reason == "unavailable":
-            self._replace_channel(index, channel)
+            self._replace_channel(index, channel, "ping timeout" in str(error))
         delay = min(_MIN_RETRY_DELAY * 2 ** min(attempts.failure_count, 10), _MAX_RETRY_DELAY)
         attempts.failure_count += 1
         is_late = time.monotonic() + delay >= attempts.deadline
@@ -149,15 +159,32 @@ class Gateways:
             raise error from None
         time.sleep(random.uniform(delay / 2, delay))
 
-    def _replace_channel(self, index: int, channel: grpc.Channel) -> None:
+    def _replace_channel(self, index: int, channel: grpc.Channel, is_silent: bool) -> None:
         """A new channel resolves the name, reads the certificate and asks a load balancer again."""
         index = (index + 1) % len(self._addresses)
         # A file is briefly absent while someone replaces the directory.
         with self._lock, suppress(FileNotFoundError):
             # Calls that fail together move together, because each move costs a writer an election.
             if self._current[1] is channel and not self._is_closed:
-                self._current = (index, _open_channel(self._addresses[index], self._tls_directory))
-                self._channels.add(self._current[1])
+                self._update_ping_timeout(is_silent)
+                channel = _open_channel(
+                    self._addresses[index], self._tls_directory, self._ping_timeout
+                )
+                self._current = (index, channel)
+                self._channels.add(channel)
+
+    def _update_ping_timeout(self, is_silent: bool) -> None:
+        """gRPC counts only a ping's answer, which waits behind the messages on a slow link.
+
+        One silent channel suggests a frozen gateway, and two in a row suggest such a link.
+        """
+        now = time.monotonic()
+        if now > self._silence_time + _SILENCE_INTERVAL + self._ping_timeout:
+            self._ping_timeout = _MIN_PING_TIMEOUT
+        elif is_silent:
+            self._ping_timeout = min(4 * self._ping_timeout, _MAX_PING_TIMEOUT)
+        if is_silent:
+            self._silence_time = now
 
 
 def _encode_request(request: Message) -> bytes:

@@ -29,10 +29,12 @@ impl GatewayClient {
                 Some(ConsumerSpec::Shard(_)) | None => Some(Consumer::HasPageServer(true)),
             },
         };
-        let call = self.connections.repeat_call(self.timeout, |mut stub| {
-            let message = message.clone();
-            async move { stub.create_branch(message).await }
-        });
+        let call = self
+            .connections
+            .repeat_call(None, self.timeout, |mut stub| {
+                let message = message.clone();
+                async move { stub.create_branch(message).await }
+            });
         let convert_failure = |failure| ClientError::from_failure(request.parent, failure);
         let (_, response) = call.await.map_err(convert_failure)?;
         Ok(CreatedBranch {

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use walbroker_client_core::writer::{MAX_BUFFER_BYTES, WriterEvent};
@@ -41,6 +42,8 @@ struct TimelineBuffer {
     attempt: u64,
     /// Whether it is in `unsent_timelines` or `delayed_timelines`.
     is_queued: bool,
+    /// Whether it had uncommitted bytes at the last search for stalled timelines, and no commit since.
+    was_pending: bool,
     last_failure: Option<Box<Failure>>,
 }
 
@@ -92,6 +95,7 @@ impl AppendBuffer {
             sent_lsn: end_lsn,
             attempt: self.last_attempt,
             is_queued: false,
+            was_pending: false,
             last_failure: None,
         };
         self.timelines.insert(timeline, buffer);
@@ -158,6 +162,16 @@ impl AppendBuffer {
 
     pub(super) fn is_awaiting_results(&self) -> bool {
         !self.sent_appends.is_empty()
+    }
+
+    /// Returns a timeline that has waited for a commit since the previous call. It is a random one,
+    /// because some may have lost their replicas.
+    pub(super) fn select_stalled_timeline(&mut self) -> Option<TimelineId> {
+        let timelines = self.timelines.iter_mut().filter_map(|(&timeline, buffer)| {
+            std::mem::replace(&mut buffer.was_pending, !buffer.chunks.is_empty())
+                .then_some(timeline)
+        });
+        Vec::from_iter(timelines).choose(&mut rand::rng()).copied()
     }
 
     pub(super) fn release_delayed_timelines(&mut self) {
@@ -250,7 +264,7 @@ impl AppendBuffer {
                     .expect("a sent append is buffered");
                 self.buffered_bytes -= chunk.len() as u64;
                 (buffer.commit_lsn, buffer.last_failure) = (lsn + chunk.len() as u64, None);
-                buffer.sent_count -= 1;
+                (buffer.sent_count, buffer.was_pending) = (buffer.sent_count - 1, false);
                 let (term, commit_lsn) = (buffer.term, buffer.commit_lsn);
                 outcomes
                     .events
@@ -355,6 +369,18 @@ mod tests {
             (buffer.get_buffered_bytes(), take_lsns(&mut buffer)),
             (0, vec![])
         );
+    }
+
+    #[test]
+    fn timeline_is_stalled_only_without_a_commit_between_two_searches() {
+        let (mut buffer, ids) = send_two_appends();
+        assert_eq!(buffer.select_stalled_timeline(), None);
+        deliver_result(&mut buffer, ids[0], None);
+        assert_eq!(buffer.select_stalled_timeline(), None);
+        assert_eq!(buffer.select_stalled_timeline(), Some(TIMELINE));
+        deliver_result(&mut buffer, ids[1], None);
+        buffer.select_stalled_timeline();
+        assert_eq!(buffer.select_stalled_timeline(), None);
     }
 
     #[test]

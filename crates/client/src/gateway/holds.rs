@@ -81,7 +81,9 @@ impl GatewayClient {
         };
         let call = self
             .connections
-            .repeat_call(self.timeout, |stub| start_call(stub, request.clone()));
+            .repeat_call(Some(timeline), self.timeout, |stub| {
+                start_call(stub, request.clone())
+            });
         let result = call.await;
         let (_, response) =
             result.map_err(|failure| ClientError::from_failure(timeline, failure))?;

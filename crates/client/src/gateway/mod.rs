@@ -28,8 +28,8 @@ use crate::{ClientError, LogWriter, TimelineWriter};
 /// Writes and reads timelines through any of several gateways. Clones share one writer task and
 /// its connection. A stream that is not polled buffers up to 4 MiB, and delays no other call.
 ///
-/// It uses the first gateway until that fails or is silent, and then repeats its calls at the next.
-/// No byte is lost or repeated.
+/// It uses the first gateway until that fails, is silent or lacks a quorum, and then repeats its calls
+/// at the next. No byte is lost or repeated.
 ///
 /// ```no_run
 /// use futures::TryStreamExt;
@@ -76,15 +76,18 @@ impl GatewayClient {
         })
     }
 
-    /// Creates a timeline, or returns the one that has these parameters. It needs an administrator.
+    /// Creates a timeline, or returns the one that has these parameters. It needs an administrator or
+    /// a provisioner.
     pub async fn create_timeline(
         &self,
         request: CreateTimelineRequest,
     ) -> Result<TimelineDescription, ClientError> {
-        let call = self.connections.repeat_call(self.timeout, |mut stub| {
-            let request = request.clone();
-            async move { stub.create_timeline(request).await }
-        });
+        let call = self
+            .connections
+            .repeat_call(None, self.timeout, |mut stub| {
+                let request = request.clone();
+                async move { stub.create_timeline(request).await }
+            });
         Ok(call.await.map_err(ClientError::Gateway)?.1)
     }
 
@@ -93,13 +96,15 @@ impl GatewayClient {
         &self,
         timeline: TimelineId,
     ) -> Result<TimelineDescription, ClientError> {
-        let call = self
-            .connections
-            .repeat_call(self.timeout, move |mut stub| async move {
+        let call = self.connections.repeat_call(
+            Some(timeline),
+            self.timeout,
+            move |mut stub| async move {
                 let timeline = timeline.to_string();
                 stub.describe_timeline(DescribeTimelineRequest { timeline })
                     .await
-            });
+            },
+        );
         let result = call.await;
         Ok(result
             .map_err(|failure| ClientError::from_failure(timeline, failure))?
@@ -131,6 +136,7 @@ impl GatewayClient {
             end_lsn: end_lsn.map(|lsn| lsn.0),
         };
         let responses = self.connections.resume_stream(
+            timeline,
             self.timeout,
             request,
             |mut stub, request| async move { stub.read(request).await },
@@ -154,6 +160,7 @@ impl GatewayClient {
             start_lsn: start_lsn.map(|lsn| lsn.0),
         };
         let responses = self.connections.resume_stream(
+            timeline,
             self.timeout,
             request,
             |mut stub, request| async move { stub.subscribe(request).await },

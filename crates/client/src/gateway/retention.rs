@@ -38,7 +38,7 @@ impl GatewayClient {
     ) -> Result<Option<(RetentionScope, RetentionPolicy)>, ClientError> {
         let call = self
             .connections
-            .repeat_call(self.timeout, |mut stub| async move {
+            .repeat_call(None, self.timeout, |mut stub| async move {
                 stub.get_retention_policy(v1::RetentionScope::from(scope))
                     .await
             });
@@ -83,13 +83,15 @@ impl GatewayClient {
         timeline: TimelineId,
         time: SystemTime,
     ) -> Result<TimeLsn, ClientError> {
-        let call = self.connections.repeat_call(self.timeout, |mut stub| {
-            let request = FindLsnRequest {
-                timeline: timeline.to_string(),
-                unix_millis: to_unix_millis(time),
-            };
-            async move { stub.find_lsn(request).await }
-        });
+        let call = self
+            .connections
+            .repeat_call(Some(timeline), self.timeout, |mut stub| {
+                let request = FindLsnRequest {
+                    timeline: timeline.to_string(),
+                    unix_millis: to_unix_millis(time),
+                };
+                async move { stub.find_lsn(request).await }
+            });
         let result = call.await;
         let (_, response) =
             result.map_err(|failure| ClientError::from_failure(timeline, failure))?;
@@ -106,15 +108,17 @@ impl GatewayClient {
         policy: Option<RetentionPolicy>,
         base_version: Option<CatalogVersion>,
     ) -> Result<PolicyPreview, ClientError> {
-        let call = self.connections.repeat_call(self.timeout, |mut stub| {
-            let request = SetRetentionPolicyRequest {
-                scope: Some(scope.into()),
-                policy: policy.map(Into::into),
-                is_dry_run: base_version.is_none(),
-                base_version: base_version.map(|version| version.0),
-            };
-            async move { stub.set_retention_policy(request).await }
-        });
+        let call = self
+            .connections
+            .repeat_call(None, self.timeout, |mut stub| {
+                let request = SetRetentionPolicyRequest {
+                    scope: Some(scope.into()),
+                    policy: policy.map(Into::into),
+                    is_dry_run: base_version.is_none(),
+                    base_version: base_version.map(|version| version.0),
+                };
+                async move { stub.set_retention_policy(request).await }
+            });
         let (_, response) = call.await.map_err(ClientError::Gateway)?;
         Ok(PolicyPreview {
             timeline_count: response.timeline_count,
@@ -129,14 +133,16 @@ impl GatewayClient {
         before_lsn: Lsn,
         is_dry_run: bool,
     ) -> Result<ExpiryResult, ClientError> {
-        let call = self.connections.repeat_call(self.timeout, |mut stub| {
-            let request = ExpireLogRequest {
-                timeline: timeline.to_string(),
-                before_lsn: before_lsn.0,
-                is_dry_run,
-            };
-            async move { stub.expire_log(request).await }
-        });
+        let call = self
+            .connections
+            .repeat_call(Some(timeline), self.timeout, |mut stub| {
+                let request = ExpireLogRequest {
+                    timeline: timeline.to_string(),
+                    before_lsn: before_lsn.0,
+                    is_dry_run,
+                };
+                async move { stub.expire_log(request).await }
+            });
         let result = call.await;
         let (_, response) =
             result.map_err(|failure| ClientError::from_failure(timeline, failure))?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{AbortHandle, Abortable, BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream, FuturesUnordered};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, mpsc};
@@ -27,9 +27,10 @@ use crate::{ClientError, MAX_APPEND_BYTES};
 const MAX_CONCURRENT_OPENINGS: usize = 1024;
 /// An opening that fails for this long reports its cause, and lets others take their turn.
 const OPENING_TURN: Duration = Duration::from_secs(1);
-/// A gateway that calls a timeline unavailable, and has committed nothing for this long, may be cut
-/// off from the log nodes.
+/// A gateway that has committed nothing for this long may be cut off from the log nodes.
 const NO_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// On a slow link, a batch with this much data can take longer than a ping may.
+const LARGE_BATCH_BYTES: usize = 16 << 10;
 const MAX_QUEUED_BATCHES: usize = 2;
 
 type OpeningResult = (TimelineId, Result<OpenTimelineResponse, Failure>);
@@ -42,6 +43,25 @@ struct Session {
     silence: Option<BoxFuture<'static, Failure>>,
     /// Of the last commit, or else of the start.
     commit_time: Instant,
+    /// Of the last search for a stalled timeline.
+    search_time: Instant,
+    /// Present while the gateways are compared for such a timeline.
+    comparison: Option<BoxFuture<'static, ()>>,
+}
+
+/// Precedes each large batch with an empty one, for which the gateway sends heartbeats meanwhile.
+fn announce_large_batches(batches: mpsc::Receiver<AppendBatch>) -> impl Stream<Item = AppendBatch> {
+    ReceiverStream::new(batches).flat_map(|batch| {
+        let byte_count: usize = batch.appends.iter().map(|append| append.data.len()).sum();
+        let is_large = byte_count >= LARGE_BATCH_BYTES;
+        stream::iter(is_large.then(AppendBatch::default)).chain(stream::once(async move {
+            if is_large {
+                // Otherwise both would share an HTTP/2 frame, which the gateway sees only as a whole.
+                tokio::task::yield_now().await;
+            }
+            batch
+        }))
+    })
 }
 
 /// [`crate::BatchWriter`] through a gateway. It makes progress only inside [`Self::next_events`], and
@@ -88,14 +108,18 @@ impl GatewayWriter {
             let mut previous_term = 0;
             loop {
                 let _permit = permits.acquire().await;
-                let call = connections.repeat_call(OPENING_TURN, move |mut stub| async move {
-                    let (timeline, previous_term) = (timeline.to_string(), Some(previous_term));
-                    stub.open_timeline(OpenTimelineRequest {
-                        timeline,
-                        previous_term,
-                    })
-                    .await
-                });
+                let call = connections.repeat_call(
+                    Some(timeline),
+                    OPENING_TURN,
+                    move |mut stub| async move {
+                        let (timeline, previous_term) = (timeline.to_string(), Some(previous_term));
+                        stub.open_timeline(OpenTimelineRequest {
+                            timeline,
+                            previous_term,
+                        })
+                        .await
+                    },
+                );
                 match call.await {
                     Err(Failure {
                         reason: Reason::Fenced,
@@ -183,13 +207,14 @@ impl GatewayWriter {
     /// Sends what is due, and waits for one input. Cancel-safe.
     pub async fn wait_for_input(&mut self) {
         self.send_appends();
-        let (responses, silence, requests) = match &mut self.session {
+        let (responses, silence, comparison, requests) = match &mut self.session {
             Some(session) => (
                 Some(session.responses.next()),
                 session.silence.as_mut(),
+                session.comparison.as_mut(),
                 Some(&session.requests),
             ),
-            None => (None, None, None),
+            None => (None, None, None, None),
         };
         let requests = requests.filter(|_| self.buffer.has_unsent_timelines());
         // A permit is not used here, but shows that the next step can send.
@@ -197,6 +222,7 @@ impl GatewayWriter {
         tokio::select! {
             Some(response) = OptionFuture::from(responses) => self.handle_response(response),
             Some(failure) = OptionFuture::from(silence) => self.end_session(failure),
+            Some(()) = OptionFuture::from(comparison) => self.finish_comparison(),
             Some(true) = OptionFuture::from(capacity) => {}
             Some(result) = self.openings.next() => self.finish_openings(result.ok()),
             Some(()) = OptionFuture::from(self.retry_timer.as_mut()) => {
@@ -240,7 +266,9 @@ impl GatewayWriter {
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_BATCHES);
         let mut stub = connection.stub.clone();
         let call = async move {
-            let response = stub.append_session(ReceiverStream::new(receiver)).await?;
+            let response = stub
+                .append_session(announce_large_batches(receiver))
+                .await?;
             Ok::<_, Status>(response.into_inner())
         };
         Session {
@@ -249,6 +277,8 @@ impl GatewayWriter {
             responses: stream::once(call).try_flatten().boxed(),
             silence: None,
             commit_time: Instant::now(),
+            search_time: Instant::now(),
+            comparison: None,
         }
     }
 
@@ -265,11 +295,18 @@ impl GatewayWriter {
                     return self.end_session(failure);
                 }
             };
-        session.connection.record_response();
         let mut outcomes = self.buffer.handle_results(results);
         if !outcomes.events.is_empty() {
             (session.commit_time, self.backoff) = (Instant::now(), RETRY_BACKOFF);
             *self.last_failure.lock() = None;
+        }
+        if session.comparison.is_none() && session.search_time.elapsed() >= NO_COMMIT_TIMEOUT {
+            session.search_time = Instant::now();
+            session.comparison = self.buffer.select_stalled_timeline().map(|timeline| {
+                let (connections, connection) =
+                    (self.connections.clone(), session.connection.clone());
+                async move { connections.compare_gateways(&connection, timeline).await }.boxed()
+            });
         }
         let is_cut_off =
             outcomes.has_unavailable_timeline && session.commit_time.elapsed() >= NO_COMMIT_TIMEOUT;
@@ -283,6 +320,14 @@ impl GatewayWriter {
             self.end_session(connection.describe_failure(failure));
         } else if self.buffer.has_delayed_timelines() && self.retry_timer.is_none() {
             self.retry_timer = Some(Box::pin(sleep(self.backoff.next_delay())));
+        }
+    }
+
+    fn finish_comparison(&mut self) {
+        let session = self.session.as_mut().expect("it has the comparison");
+        session.comparison = None;
+        if let Some(failure) = session.connection.find_end_cause() {
+            self.end_session(failure);
         }
     }
 

@@ -37,8 +37,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io, iter};
 
+use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
+use tokio_util::io::InspectReader;
 use tonic::transport::{Channel, Endpoint, Uri};
+use tower::ServiceExt;
 use walbroker_core::RackKey;
 use walbroker_core::flow::{MemoryBudget, MemoryOwner};
 
@@ -303,7 +306,22 @@ impl Transport {
 
     /// Like [`Self::create_lazy_channel`], but accepts any gateway at `address`.
     pub fn create_gateway_channel(&self, address: &str) -> Result<Channel, TransportError> {
+        self.create_observed_gateway_channel(address, || {})
+    }
+
+    /// Like [`Self::create_gateway_channel`], and calls `record_input` whenever bytes arrive.
+    pub fn create_observed_gateway_channel(
+        &self,
+        address: &str,
+        record_input: impl Fn() + Clone + Send + Unpin + 'static,
+    ) -> Result<Channel, TransportError> {
         let connector = self.create_connector(Some(GATEWAY_DNS_NAME.to_owned()));
+        let connector = connector.map_response(move |stream: TokioIo<Handshake>| {
+            TokioIo::new(InspectReader::new(
+                stream.into_inner(),
+                move |_: &[u8]| record_input(),
+            ))
+        });
         Ok(self
             .build_endpoint(address)?
             .initial_connection_window_size(GATEWAY_WINDOW_BYTES)

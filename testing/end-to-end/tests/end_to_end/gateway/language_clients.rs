@@ -11,6 +11,7 @@ use walbroker_core::{Lsn, NodeId};
 use walbroker_local_cluster::NodeName;
 use walbroker_proto::Identity;
 
+use super::client_faults::{ClientKind, check_faults};
 use super::{WRITER, create_timeline, start_cluster};
 use crate::support::{TIMEOUT, TestCluster, expect_success};
 
@@ -18,13 +19,13 @@ const LINE_INTERVAL: Duration = Duration::from_millis(2);
 /// The example must deliver this much after each fault, before the next one.
 const BYTES_PER_FAULT: usize = 2000;
 
-fn get_repository_path(path: &str) -> PathBuf {
+pub(super) fn get_repository_path(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("../..")
         .join(path)
 }
 
-fn get_tls_directory(cluster: &TestCluster, identity: Identity) -> PathBuf {
+pub(super) fn get_tls_directory(cluster: &TestCluster, identity: Identity) -> PathBuf {
     let transport = cluster.create_transport_settings(identity).unwrap();
     transport.tls_directory.unwrap()
 }
@@ -98,6 +99,18 @@ async fn python_example_survives_killed_and_frozen_nodes() {
 #[ignore = "needs Node and the example's packages: see .ci/steps/test_language_clients.sh"]
 async fn node_example_survives_killed_and_frozen_nodes() {
     check_example("node", "examples/node/example.js").await;
+}
+
+#[tokio::test]
+#[ignore = "needs the Python package: see .ci/steps/test_language_clients.sh"]
+async fn python_client_passes_the_fault_table() {
+    check_faults(ClientKind::Python).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node and the example's packages: see .ci/steps/test_language_clients.sh"]
+async fn node_client_passes_the_fault_table() {
+    check_faults(ClientKind::Node).await;
 }
 
 /// Runs a client's own tests against a new cluster.

@@ -2,12 +2,12 @@
 
 mod appends;
 mod branches;
+mod client_faults;
 mod commands;
 mod faults;
 mod faulty_tenant;
 mod holds;
 mod isolation;
-mod known_issues;
 mod language_clients;
 mod late_changes;
 mod limits;

@@ -6,20 +6,21 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
 
 /// A TCP load balancer, which leaves open connections at their gateway.
 pub(super) struct Proxy {
-    address: SocketAddr,
+    pub(super) address: SocketAddr,
     pub(super) target_address: Mutex<SocketAddr>,
     pub(super) connection_count: AtomicUsize,
 }
 
 impl Proxy {
-    /// Forwards to gateway 1, and waits for `upload_delay` after each KiB of a client.
-    pub(super) async fn start(cluster: &TestCluster, upload_delay: Duration) -> Arc<Self> {
+    /// Forwards to gateway 1, and waits for `delay` after each KiB in either direction.
+    pub(super) async fn start(cluster: &TestCluster, delay: Duration) -> Arc<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let proxy = Arc::new(Self {
             address: listener.local_addr().unwrap(),
@@ -31,7 +32,7 @@ impl Proxy {
             while let Ok((client, _)) = listener.accept().await {
                 state.connection_count.fetch_add(1, Relaxed);
                 let target_address = *state.target_address.lock().unwrap();
-                tokio::spawn(forward_connection(client, target_address, upload_delay));
+                tokio::spawn(forward_connection(client, target_address, delay));
             }
         });
         proxy
@@ -46,21 +47,28 @@ impl Proxy {
 async fn forward_connection(
     mut client: TcpStream,
     target_address: SocketAddr,
-    upload_delay: Duration,
-) -> std::io::Result<u64> {
+    delay: Duration,
+) -> std::io::Result<()> {
     let mut gateway = TcpStream::connect(target_address).await?;
-    let ((mut client_input, mut client_output), (mut gateway_input, mut gateway_output)) =
+    let ((client_input, client_output), (gateway_input, gateway_output)) =
         (client.split(), gateway.split());
-    let upload = async {
-        let mut buffer = [0; 1024];
-        while let byte_count @ 1.. = client_input.read(&mut buffer).await? {
-            gateway_output.write_all(&buffer[..byte_count]).await?;
-            tokio::time::sleep(upload_delay).await;
-        }
-        Ok(0)
-    };
     tokio::select! {
-        result = upload => result,
-        result = tokio::io::copy(&mut gateway_input, &mut client_output) => result,
+        result = forward_bytes(client_input, gateway_output, delay) => result,
+        result = forward_bytes(gateway_input, client_output, delay) => result,
     }
+}
+
+async fn forward_bytes(
+    mut input: ReadHalf<'_>,
+    mut output: WriteHalf<'_>,
+    delay: Duration,
+) -> std::io::Result<()> {
+    let mut buffer = vec![0; 8 << 10];
+    while let byte_count @ 1.. = input.read(&mut buffer).await? {
+        output.write_all(&buffer[..byte_count]).await?;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay * byte_count as u32 / 1024).await;
+        }
+    }
+    Ok(())
 }
