@@ -1,8 +1,9 @@
 //! Commits that must return although the primary's slot or settings are unusual.
 
 use std::fs;
-use std::process::Command;
 
+use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::io::Errno;
 use rustix::process::{Pid, kill_process};
 use walbroker_catalog::TimelineSpec;
 use walbroker_client::Client;
@@ -150,13 +151,16 @@ async fn first_ingest_after_a_failover_commits_while_catalog_reads_hang() {
     let mut fixture = Fixture::start().await;
     let standby = fixture.start_standby("standby", "").await;
     let timeline = fixture.run_failover(&standby).await;
-    // Opening a FIFO without a writer blocks.
+    // Opening a FIFO without a writer blocks. The nodes can commit a batch at any time, so it takes the first free version.
     let catalog = fixture.client.get_catalog_client().refresh_catalog().await;
     let version = catalog.unwrap().get_version();
     let store_directory = fixture.cluster.get_settings().directory.join("store");
-    let path = store_directory.join(format_batch_key(CatalogVersion(version.0 + 1)));
-    read_output(Command::new("mkfifo").arg(&path))
-        .await
+    let path = (version.0 + 1..)
+        .map(|version| store_directory.join(format_batch_key(CatalogVersion(version))))
+        .find(|path| match mkfifoat(CWD, path, Mode::RWXU) {
+            Err(Errno::EXIST) => false,
+            result => result.map(|()| true).unwrap(),
+        })
         .unwrap();
     let _fifo = FifoGuard(path);
 

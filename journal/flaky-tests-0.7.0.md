@@ -1,0 +1,9 @@
+# Tests that failed now and then
+
+Each was found by repeating a whole test target on a saturated machine, unless it says otherwise.
+
+| Test | How often | Cause | Change |
+|---|---|---|---|
+| `first_ingest_after_a_failover_commits_while_catalog_reads_hang` | Once in CI, and 7 of 100 runs | The set-up put a FIFO at the catalog's next version, which the nodes had just taken with a batch of their own | The FIFO takes the first free version. 0 of 60 runs failed |
+
+CI did not show that test's message: its report sorted the steps by their padding, so the failed step's log was not the last. It now is.
