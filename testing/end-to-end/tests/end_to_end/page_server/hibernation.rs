@@ -4,13 +4,13 @@ use walbroker_core::NodeId;
 use walbroker_local_cluster::{FIRST_PAGE_SERVER_ID, NodeName};
 
 use super::fixture::{FIRST_SERVER, Fixture};
-use crate::support::wait_until;
+use crate::support::{TestCluster, wait_until};
 
-const SECOND_SERVER: NodeName = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID + 1));
+pub(super) const SECOND_SERVER: NodeName = NodeName::PageServer(NodeId(FIRST_PAGE_SERVER_ID + 1));
 
-pub(super) async fn wait_until_asleep(fixture: &Fixture) {
+pub(super) async fn wait_until_asleep(cluster: &TestCluster) {
     for name in [FIRST_SERVER, SECOND_SERVER] {
-        let node = fixture.cluster.get_node(name);
+        let node = cluster.get_node(name);
         wait_until("no timeline is awake", async || {
             let count = node.fetch_metric("walbroker_page_server_awake_timelines");
             count.await.unwrap() == 0.0
@@ -28,7 +28,7 @@ async fn sleeping_timelines_are_read_without_a_stream_and_wake_for_their_next_re
     .await;
     fixture.append_updates().await;
     fixture.wait_until_trimmed().await;
-    wait_until_asleep(&fixture).await;
+    wait_until_asleep(&fixture.cluster).await;
     fixture.verify_pages().await;
 
     // The first server misses a whole session of writes, and then serves alone.
@@ -36,7 +36,7 @@ async fn sleeping_timelines_are_read_without_a_stream_and_wake_for_their_next_re
     fixture.append_updates().await;
     fixture.wait_until_trimmed().await;
     fixture.cluster.start_node(FIRST_SERVER).await.unwrap();
-    wait_until_asleep(&fixture).await;
+    wait_until_asleep(&fixture.cluster).await;
     fixture
         .cluster
         .get_node_mut(SECOND_SERVER)

@@ -71,6 +71,20 @@ impl Log {
         self.append_bytes(client, &updates).await;
     }
 
+    /// Appends the rest of the record that the fork from `parent` has split.
+    pub(super) async fn complete_record(&mut self, client: &Client, parent: &Self) {
+        let (start, unit_bytes) = (self.bytes.len(), generate_updates(0, 1).len());
+        let end = start.next_multiple_of(unit_bytes);
+        self.append_bytes(client, &parent.bytes[start..end]).await;
+    }
+
+    pub(super) async fn verify_bytes(&self, client: &Client, start_lsn: Lsn) {
+        let reader = client.get_reader();
+        let end_lsn = reader.get_commit_lsn(self.id).await.unwrap();
+        let bytes = reader.read_range(self.id, start_lsn..end_lsn).await;
+        assert!(bytes.unwrap() == self.bytes[start_lsn.0 as usize..]);
+    }
+
     async fn try_branch(&self, client: &Client, lsn: Lsn) -> Result<Self, ClientError> {
         let id = TimelineId::from(rand::random::<u128>());
         let request = BranchRequest {
@@ -337,7 +351,7 @@ async fn follower_serves_sleeping_branches_and_past_pages_without_the_owner() {
     parent.expire_log(client, Lsn(SEGMENT_BYTES)).await;
     let mut branch = parent.create_branch(client, Lsn(40_000)).await;
     branch.append_updates(client, 5).await;
-    wait_until_asleep(&fixture).await;
+    wait_until_asleep(&fixture.cluster).await;
     let catalog = fixture.fetch_catalog().await;
     let owner = catalog.get_consumer_node(catalog.get_timeline(branch.id).unwrap().consumer);
     let owner = NodeName::PageServer(owner.unwrap());

@@ -61,7 +61,7 @@ async fn expire_and_sweep(client: &Client, store: &Path, log: &Log, segment_coun
 }
 
 /// Returns the output of the last run.
-async fn recover_twice(cluster: &TestCluster) -> String {
+pub(super) async fn recover_twice(cluster: &TestCluster) -> String {
     let mut output = Vec::new();
     for node in [LOG_NODES; 2].concat() {
         let mut command = cluster.get_node(NodeName::LogNode(node)).build_command();

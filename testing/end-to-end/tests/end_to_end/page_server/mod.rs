@@ -9,6 +9,7 @@ mod followers;
 mod hibernation;
 mod history;
 mod live_backups;
+mod random_history;
 mod reads;
 mod restarts;
 mod shard_moves;
