@@ -182,7 +182,13 @@ impl LogNode {
             let specs = catalog.iter_changed_specs(previous);
             let own_specs = specs.filter(|spec| spec.membership.contains(node));
             let mut reported = catalog.list_settlement_changes(previous);
-            reported.retain(|timeline| self.deleted_replicas.contains_key(timeline));
+            reported.retain(|&timeline| {
+                let has_end = self.deleted_replicas.contains_key(&timeline);
+                if !self.outdated.has_recovery {
+                    self.record_missed_timeline(previous, timeline);
+                }
+                has_end
+            });
             own_specs.map(|spec| spec.id).chain(reported).collect()
         } else {
             let specs = catalog

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use walbroker_catalog::DeletedEnd;
-use walbroker_core::TimelineId;
+use walbroker_catalog::{Catalog, DeletedEnd};
 use walbroker_core::protocol::Refusal;
 use walbroker_core::storage::WriteOperation;
+use walbroker_core::{Membership, TimelineId};
 
 use crate::LogNode;
 use crate::replica::Replica;
@@ -32,6 +32,29 @@ impl LogNode {
         (self.applied_catalog.as_ref())
             .and_then(|catalog| catalog.get_unsettled_deletion(timeline))
             .is_some_and(|entry| entry.awaits_report(self.identity.node))
+    }
+
+    /// Gives `timeline` a verified, empty end if it was created and deleted after `previous`. A replica
+    /// from that creation would have been verified, unless it joined by a move or a recovery added it.
+    pub(super) fn record_missed_timeline(&mut self, previous: &Catalog, timeline: TimelineId) {
+        let entry =
+            (self.applied_catalog.as_ref()).and_then(|it| it.get_unsettled_deletion(timeline));
+        let has_never_moved =
+            entry.is_some_and(|it| it.membership == Membership::new(it.membership.members));
+        if has_never_moved
+            && self.is_end_awaited(timeline)
+            && previous.get_timeline(timeline).is_none()
+            && previous.get_unsettled_deletion(timeline).is_none()
+        {
+            let end = DeletedEnd {
+                timeline,
+                is_verified: true,
+                ..DeletedEnd::default()
+            };
+            self.deleted_replicas
+                .entry(timeline)
+                .or_insert((end, false));
+        }
     }
 
     /// Ends a replica that has left the table, because its timeline is deleted or has moved.

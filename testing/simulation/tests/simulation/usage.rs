@@ -89,32 +89,61 @@ fn deleted_bytes_survive_a_crash_of_all_replicas_before_their_reports() {
     }
 }
 
+/// Beside a dead node, creates and deletes a timeline between the two steps, and counts the bytes 45 s later.
+fn count_bytes_after_deletion(
+    seed: u64,
+    before_creation: fn(&mut Simulation),
+    after_deletion: fn(&mut Simulation),
+) -> Option<u64> {
+    let mut simulation = start_scenario(seed);
+    simulation.commit_bytes(APPEND_BYTES);
+    simulation.stop_node(MEMBERS[2], Shutdown::Crash);
+    simulation.run_seconds(10);
+    before_creation(&mut simulation);
+    let timeline = simulation.create_timeline(MEMBERS, Lsn(0));
+    simulation.run_seconds(2);
+    assert!(simulation.commit_change(Change::DeleteTimeline(timeline)));
+    after_deletion(&mut simulation);
+    simulation.run_seconds(45);
+    let byte_count = simulation.count_appended_bytes(Duration::ZERO);
+    simulation.check_recovery();
+    let final_count = simulation.count_appended_bytes(Duration::ZERO);
+    assert_eq!(final_count, Some(APPEND_BYTES));
+    byte_count
+}
+
 #[test]
-fn known_issue_usage_waits_for_a_dead_node_if_its_peer_missed_a_deleted_timeline() {
-    let count_bytes = |misses_timeline: bool| {
-        let (mut simulation, [_, restarted, dead]) = (start_scenario(0), MEMBERS);
-        simulation.commit_bytes(APPEND_BYTES);
-        simulation.stop_node(dead, Shutdown::Crash);
-        simulation.run_seconds(10);
-        simulation.stop_node(restarted, Shutdown::Crash);
-        let timeline = simulation.create_timeline(MEMBERS, Lsn(0));
-        if !misses_timeline {
-            simulation.start_node(restarted);
-        }
-        simulation.run_seconds(2);
-        assert!(simulation.commit_change(Change::DeleteTimeline(timeline)));
-        simulation.start_node(restarted);
-        simulation.run_seconds(45);
-        let byte_count = simulation.count_appended_bytes(Duration::ZERO);
-        simulation.check_recovery();
-        let final_count = simulation.count_appended_bytes(Duration::ZERO);
-        assert_eq!(final_count, Some(APPEND_BYTES));
-        byte_count
-    };
-    assert_eq!(count_bytes(false), Some(APPEND_BYTES));
-    assert_eq!(
-        count_bytes(true),
-        None,
+fn usage_is_known_beside_a_dead_node_if_its_peer_missed_a_deleted_timeline() {
+    for seed in 0..8 {
+        let byte_count = count_bytes_after_deletion(
+            seed,
+            |simulation| simulation.add_fault(Fault::Pause(MEMBERS[1])),
+            |simulation| simulation.remove_fault(Fault::Pause(MEMBERS[1])),
+        );
+        assert_eq!(byte_count, Some(APPEND_BYTES), "seed {seed}");
+    }
+}
+
+#[test]
+fn node_that_has_lost_its_disk_does_not_confirm_the_end_of_a_deleted_timeline() {
+    let lose_disk =
+        |simulation: &mut Simulation| _ = simulation.lose_disk(MEMBERS[1], DiskLoss::Wipe);
+    assert_eq!(count_bytes_after_deletion(0, |_| {}, lose_disk), None);
+}
+
+/// The seed decides whether the node's cached catalog is older than its disk.
+#[test]
+fn known_issue_usage_waits_for_a_dead_node_if_its_peer_restarts_with_an_outdated_cache() {
+    let byte_counts = Vec::from_iter((0..32).map(|seed| {
+        count_bytes_after_deletion(
+            seed,
+            |simulation| simulation.stop_node(MEMBERS[1], Shutdown::Crash),
+            |simulation| simulation.start_node(MEMBERS[1]),
+        )
+    }));
+    assert!(byte_counts.contains(&Some(APPEND_BYTES)));
+    assert!(
+        byte_counts.contains(&None),
         "known issue no longer shows: usage is known beside one dead node; remove it from docs/known-issues.md and invert this test"
     );
 }
