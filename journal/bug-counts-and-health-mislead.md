@@ -1,15 +1,9 @@
 # Counts that mislead, and a loss that the health misses (partly open)
 
-**Found by.** A review of the known bugs. A model tester wrote the tests, whose names start with `known_issue_`.
+**Found by.** A review of the known bugs. A model tester wrote the tests.
 
-| Test | Cause | A fix needs |
-|---|---|---|
-| `stored_bytes_omit_partial_segments_and_those_of_a_deleted_parent` | The census sums `uploaded_lsn` of live timelines. | Another meaning of a billed field, and an owner for segments that several branches keep |
-| `deletion_counts_an_append_that_reached_one_replica` | A deleted replica reports its end, because its commit LSN can be behind an acknowledgement. | A settled tail before each deletion |
-| `ranking_counts_the_inherited_bytes_of_a_branch` | A branch's `uploaded_lsn` starts at the fork's segment, and reports lack the fork. | A new field in every progress report |
-| `isolated_broker_counts_every_timeline_as_without_quorum` | The broker cannot tell its own isolation from dead nodes. | A gauge that can be absent, and alerts that handle that |
-
-No single value of that gauge is right. A broker that is cut off receives the same as one whose nodes are all dead, for which a test requires the whole count.
+Four have their own files: [stored bytes](bug-stored-bytes-omit-objects.md), [a deletion's count](bug-deletion-counts-failed-append.md), [a branch's lag](bug-ranking-counts-inherited-bytes.md)
+and [an isolated broker's gauge](bug-isolated-broker-counts-every-timeline.md).
 
 Two more are fixed:
 

@@ -18,6 +18,7 @@ use crate::LogNode;
 pub struct Positions {
     pub flush_lsn: Lsn,
     pub commit_lsn: Lsn,
+    /// The end of the log in the store, partial segments included.
     pub uploaded_lsn: Lsn,
     pub start_lsn: Lsn,
 }
@@ -28,10 +29,20 @@ impl LogNode {
         let replica = self.replicas.get_replica(timeline);
         let is_lost = replica.is_some_and(|replica| replica.alarm == Some(Alarm::LogLost));
         let progress = self.find_progress(timeline)?;
+        let archived_lsn = match replica {
+            Some(replica) => replica.archive.archived_lsn,
+            None => {
+                (self
+                    .hibernating
+                    .find_replica(&self.context, timeline)?
+                    .metadata)
+                    .archived_lsn
+            }
+        };
         (progress.is_verified && !is_lost).then_some(Positions {
             flush_lsn: progress.flush_lsn,
             commit_lsn: progress.commit_lsn,
-            uploaded_lsn: progress.uploaded_lsn,
+            uploaded_lsn: progress.uploaded_lsn.max(archived_lsn),
             start_lsn: progress.start_lsn,
         })
     }
@@ -45,7 +56,7 @@ pub struct Usage {
     pub appended_bytes: u64,
     /// Committed, and not trimmed.
     pub retained_bytes: u64,
-    /// In complete segments that are uploaded and have not expired.
+    /// In segments and partial segments that have not expired, or that branches keep of a deleted timeline.
     pub stored_bytes: u64,
 }
 
@@ -117,12 +128,12 @@ impl Census {
         let deletions = catalog.iter_unsettled_deletions();
         let deletions = deletions.filter(|(_, entry)| is_included(tenant, entry.tenant));
         Self {
+            sums: sum_retained_logs(&catalog, tenant),
             awaited_deletions: deletions.map(|(timeline, _)| timeline).collect(),
             catalog,
             tenant,
             next_id: Some(TimelineId::default()),
             appended_bytes: Vec::new(),
-            sums: FxHashMap::default(),
         }
     }
 
@@ -227,6 +238,22 @@ impl Census {
         report.tenants = self.sums.into_iter().collect();
         report
     }
+}
+
+/// Counts what branches keep of each deleted timeline, without the bytes that it has inherited itself.
+fn sum_retained_logs(catalog: &Catalog, tenant: Option<TenantId>) -> FxHashMap<TenantId, Usage> {
+    let mut sums = FxHashMap::<_, Usage>::default();
+    for (timeline, ..) in catalog.iter_retained_segments() {
+        if let Some(log) = catalog.get_retained_log(timeline)
+            && let Some(reader) = catalog.find_live_reader(timeline)
+            && is_included(tenant, reader.tenant)
+        {
+            let fork_lsn = catalog.get_branch(timeline).map(|branch| branch.fork_lsn);
+            let start_lsn = log.range.start.max(fork_lsn.unwrap_or_default());
+            sums.entry(reader.tenant).or_default().stored_bytes += log.range.end - start_lsn;
+        }
+    }
+    sums
 }
 
 fn is_included(selection: Option<TenantId>, tenant: TenantId) -> bool {

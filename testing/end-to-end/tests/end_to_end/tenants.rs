@@ -249,10 +249,11 @@ async fn branch_counts_none_of_its_parents_bytes() {
         .await
         .unwrap();
     let appended_bytes = parent_bytes + SEGMENT_BYTES;
-    wait_until("each byte is either retained or stored", async || {
+    // The creation of the branch has stored the parent's incomplete segment.
+    wait_until("only the branch's last segment is not stored", async || {
         let row = &fixture.run_command(&["usage"]).await["tenants"][0];
         assert_eq!(row["appended_bytes"], appended_bytes);
-        row["retained_bytes"] == 200 && row["stored_bytes"] == appended_bytes - 200
+        row["retained_bytes"] == 200 && row["stored_bytes"] == appended_bytes - 100
     })
     .await;
     let deletion = fixture
@@ -499,7 +500,7 @@ async fn tenant_is_deleted_only_when_confirmed_and_the_command_can_be_repeated()
 }
 
 #[tokio::test]
-async fn known_issue_stored_bytes_omit_partial_segments_and_those_of_a_deleted_parent() {
+async fn stored_bytes_include_partial_segments_and_those_of_a_deleted_parent() {
     let fixture = Fixture::start(|settings| {
         settings.store = None;
         (settings.log_node_arguments).push("--archive-after=1s".into());
@@ -509,18 +510,21 @@ async fn known_issue_stored_bytes_omit_partial_segments_and_those_of_a_deleted_p
     let parent = fixture.create_timeline(7, byte_count as usize).await;
     let fetch_stored_bytes =
         async || fixture.run_command(&["usage"]).await["tenants"][0]["stored_bytes"].take();
-    wait_until("only the complete segments count", async || {
+    wait_until("the partial segment counts", async || {
         !list_partials(&fixture.cluster, parent).is_empty()
-            && fetch_stored_bytes().await == 2 * SEGMENT_BYTES
+            && fetch_stored_bytes().await == byte_count
     })
     .await;
     let parent = parent.to_string();
     let branch = fixture.run_command(&["timeline", "branch", &parent]).await;
     fixture.run_command(&["timeline", "delete", &parent]).await;
-    assert_eq!(fetch_stored_bytes().await, 0);
+    assert_eq!(fetch_stored_bytes().await, byte_count);
     let arguments = ["timeline", "read", branch["id"].as_str().unwrap()];
     let log = expect_success(fixture.cluster.build_command(&arguments), b"").await;
     assert_eq!(log.len() as u64, byte_count);
+    let deletion = ["timeline", "delete", branch["id"].as_str().unwrap()];
+    fixture.run_command(&deletion).await;
+    assert_eq!(fetch_stored_bytes().await, 0);
 }
 
 #[tokio::test]
