@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use prometheus_client::collector::Collector;
@@ -39,7 +39,7 @@ pub(crate) struct FleetMetrics {
     state: Gauge,
     nodes: Family<[(&'static str, String); 1], Gauge>,
     disconnected_nodes: Family<[(&'static str, String); 1], Gauge>,
-    timelines_without_quorum: Gauge,
+    timelines_without_quorum: Gauge<f64, AtomicU64>,
     absent_ingest: Family<[(&'static str, String); 2], Gauge>,
     /// Empty until the first scan, because the values are unknown.
     lag_bytes: Family<[(&'static str, &'static str); 1], Gauge>,
@@ -57,7 +57,7 @@ impl FleetMetrics {
             state: add_metric(registry, "state", "0 ok, 1 unknown, 2 degraded, 3 critical"),
             nodes: add_metric(registry, "nodes", "Nodes by health state"),
             disconnected_nodes: add_metric(registry, "disconnected_nodes", "Nodes without a live session with this broker"),
-            timelines_without_quorum: add_metric(registry, "timelines_without_quorum", "Timelines that cannot commit"),
+            timelines_without_quorum: add_metric(registry, "timelines_without_quorum", "Timelines that cannot commit, or NaN while the broker reaches no node"),
             lag_bytes: add_metric(registry, "lag_bytes", "Log bytes that await delivery, upload or trimming, over all active timelines"),
             absent_ingest: add_metric(registry, "absent_ingest", "1 for each of a sample of the PostgreSQL timelines that nothing ingests"),
             max_lag_bytes: add_metric(registry, "max_lag_bytes", "The same for the worst timeline"),
@@ -86,16 +86,15 @@ impl FleetMetrics {
                 .collect();
             self.state.set(diagnosis.state as i64);
             context.health.set_findings(diagnosis.findings);
-            // Without contact, the broker must not claim that any timeline can commit.
+            // Without contact, the broker cannot tell dead nodes from its own isolation.
             let counts =
                 results.iter().map(
                     |health| match health.diagnosis.find_cause(Cause::NoContact) {
-                        Some(_) => health.timeline_count.unwrap_or_default(),
-                        None => health.no_quorum_count,
+                        Some(_) => f64::NAN,
+                        None => health.no_quorum_count as f64,
                     },
                 );
-            let no_quorum_count: u64 = counts.sum();
-            self.timelines_without_quorum.set(no_quorum_count as i64);
+            self.timelines_without_quorum.set(counts.sum());
             let absences = results.iter().flat_map(|health| &health.absent_ingestions);
             let absences = absences.filter(|(_, absence)| absence.kind == AbsenceKind::Absent);
             let labels = absences.map(|(timeline, absence)| {

@@ -40,21 +40,24 @@ pub(crate) struct GatewayTable {
     reports: Arc<Mutex<BTreeMap<GatewayKey, Entry>>>,
 }
 
-/// Removes the expired entries, and the silent ones after whose last report a process with their id has started.
+/// Removes the silent entries after whose last report a process with their id has started. Others expire
+/// only once such a process has outlived them, or in a full table, so the last of an id stays a finding.
 fn remove_obsolete_entries(entries: &mut BTreeMap<GatewayKey, Entry>) {
-    let mut start_times = BTreeMap::new();
+    let mut latest_times = BTreeMap::new();
     for (key, entry) in &*entries {
-        let time = start_times
-            .entry((key.0, key.1))
-            .or_insert(entry.first_time);
-        *time = entry.first_time.max(*time);
+        let times = (entry.first_time, entry.last_time);
+        let latest = latest_times.entry((key.0, key.1)).or_insert(times);
+        *latest = (times.0.max(latest.0), times.1.max(latest.1));
     }
-    entries.retain(
-        |key, entry| match start_times[&(key.0, key.1)] > entry.last_time {
+    let is_full = entries.len() >= MAX_GATEWAY_COUNT;
+    entries.retain(|key, entry| {
+        let (start_time, report_time) = latest_times[&(key.0, key.1)];
+        match start_time > entry.last_time {
             true => entry.last_time.elapsed() < SILENCE_TIMEOUT,
-            false => entry.last_time.elapsed() < EXPIRY_TIMEOUT,
-        },
-    );
+            false if is_full => entry.last_time.elapsed() < EXPIRY_TIMEOUT,
+            false => report_time - entry.last_time < EXPIRY_TIMEOUT,
+        }
+    });
 }
 
 impl GatewayTable {
@@ -242,12 +245,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn known_issue_dead_gateway_is_forgotten() {
+    async fn dead_gateway_stays_a_finding_until_one_with_its_id_outlives_it() {
+        let (table, reports) = (GatewayTable::default(), [1, 2].map(build_report));
+        send_reports(&table, &reports).await;
+        tokio::time::advance(10 * EXPIRY_TIMEOUT).await;
+        assert_eq!(send_reports(&table, &[]).await, ["gateway_silent"]);
+        assert!(send_reports(&table, &reports[..1]).await.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn known_issue_silent_gateway_is_forgotten_once_one_with_its_id_starts() {
         let table = GatewayTable::default();
         send_reports(&table, &[build_report(1)]).await;
         assert_eq!(send_reports(&table, &[]).await, ["gateway_silent"]);
-        tokio::time::advance(EXPIRY_TIMEOUT).await;
-        assert!(send_reports(&table, &[]).await.is_empty());
+        assert!(send_reports(&table, &[build_report(2)]).await.is_empty());
     }
 
     #[tokio::test(start_paused = true)]

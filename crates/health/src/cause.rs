@@ -116,7 +116,7 @@ define_causes! {
     "Start it, and read its log if it exits. To retire it, run `walbroker node remove`.";
     GatewaySilent, "gateway_silent", Degraded,
     "a gateway has stopped reporting without a shutdown, so its clients and databases depend on another one",
-    "Start it, or check its route to the broker. It needs no state. The finding ends after 10 minutes.";
+    "Start it, or check its route to the broker. It needs no state. To retire its id, start it and stop it with SIGTERM.";
     GatewayIsolated, "gateway_isolated", Degraded,
     "a gateway reaches log nodes in fewer than two racks, so its clients and databases depend on another one",
     "Check the firewall and the route from that gateway to the log nodes.";

@@ -116,7 +116,7 @@ async fn idle_timeline_without_a_quorum_or_without_disks_is_critical() {
     }
     // `timeline status` would wake the last replica.
     fixture
-        .wait_for_metric("walbroker_fleet_timelines_without_quorum 1")
+        .wait_for_metric("walbroker_fleet_timelines_without_quorum 1.0")
         .await;
     let status = fixture.run_check(&["status"]).await;
     assert_eq!(status["findings"][0]["cause"], "no_quorum", "{status}");

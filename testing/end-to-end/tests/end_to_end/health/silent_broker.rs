@@ -117,13 +117,13 @@ async fn page_of_an_isolated_broker_is_critical_and_shows_no_node_as_down() {
 }
 
 #[tokio::test]
-async fn known_issue_isolated_broker_counts_every_timeline_as_without_quorum() {
+async fn isolated_broker_does_not_know_how_many_timelines_lack_a_quorum() {
     let (fixture, _) = start_with_isolated_standby().await;
     let _listener = block_standby_probes(&fixture).await;
     let standby = fixture.cluster.get_node(STANDBY);
-    wait_until("the gauge counts the timeline", async || {
+    wait_until("the gauge is NaN", async || {
         let gauge = standby.fetch_metric("walbroker_fleet_timelines_without_quorum");
-        gauge.await.is_ok_and(|count| count == 1.0)
+        gauge.await.is_ok_and(f64::is_nan)
     })
     .await;
     fixture.append_bytes(1).await;
