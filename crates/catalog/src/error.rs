@@ -77,7 +77,9 @@ pub enum CatalogError {
     HoldBeforeStart { lsn: Lsn, start_lsn: Lsn },
     #[error("timeline {0} already has {MAX_HOLD_COUNT} holds, which is the limit")]
     TooManyHolds(TimelineId),
-    #[error("the fork LSN {lsn} is below the parent's first readable LSN, {start_lsn}")]
+    #[error(
+        "the fork LSN {lsn} is below the lowest possible one, {start_lsn}: a branch forks at or above its parent's first readable LSN, and one with pages above the LSN to which the parent has expired"
+    )]
     ForkBeforeStart { lsn: Lsn, start_lsn: Lsn },
     #[error(
         "branch {0} must be new, with its parent's tenant and segment_size, and with the start of the fork's segment as start_lsn"

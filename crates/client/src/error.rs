@@ -28,7 +28,8 @@ pub enum ClientError {
     #[error(transparent)]
     Catalog(#[from] CatalogError),
     #[error(
-        "permission denied: the certificate of {identity} does not permit this operation on timeline {timeline}"
+        "permission denied: the certificate of {identity} does not permit this operation on timeline {timeline}{}",
+        if matches!(identity, Identity::Reader(_)) { ". A reader gets the log only through a gateway: pass --gateway" } else { "" }
     )]
     PermissionDenied {
         timeline: TimelineId,

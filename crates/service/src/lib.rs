@@ -11,6 +11,7 @@ mod endpoints;
 mod event_log;
 mod health;
 mod http_server;
+mod id_arguments;
 mod limits;
 mod liveness;
 mod loader;

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
 use crate::ambiguity::{Ambiguity, check_argument};
+use crate::id_arguments::set_id_parsers;
 use crate::{
     DEFAULT_CLUSTER_DIRECTORY, ORIGIN_FILE_NAME, PROFILE_FILE_NAME, Profile, ProfileOrigin,
 };
@@ -86,7 +87,7 @@ pub fn load_settings<P: Parser>(
     arguments: impl IntoIterator<Item = impl Into<OsString>>,
 ) -> Result<P, SettingsError> {
     let mut arguments: Vec<OsString> = arguments.into_iter().map(Into::into).collect();
-    let command = add_setting_sources(P::command());
+    let command = add_setting_sources(set_id_parsers(P::command()));
     // A wrong argument is reported first, unless the file could supply what is missing.
     if let Err(error) = command.clone().try_get_matches_from(&arguments)
         && error.kind() != ErrorKind::MissingRequiredArgument

@@ -56,14 +56,23 @@ fn parse_scope(text: &str) -> Result<RetentionScope, &'static str> {
     let scope = match text.strip_prefix("tenant:") {
         Some(tenant) => tenant.parse().ok().map(RetentionScope::Tenant),
         None if text == "cluster" => Some(RetentionScope::Cluster),
-        None => text.parse().ok().map(RetentionScope::Timeline),
+        None => text.trim().parse().ok().map(RetentionScope::Timeline),
     };
-    scope.ok_or("expected `cluster`, `tenant:ID` or 32 hexadecimal digits")
+    scope.ok_or("expected `cluster`, `tenant:ID` or 32 hexadecimal digits. `walbroker postgres list --json` has a database's timeline")
 }
 
 fn parse_max_age(text: &str) -> anyhow::Result<Duration> {
     parse_long_duration(text)
         .map_err(|error| anyhow!("expected a duration such as 7d, or `unlimited`: {error}"))
+}
+
+/// Uses only units that [`parse_max_age`] accepts, and none of a varying length.
+fn format_age(age: Duration) -> String {
+    let seconds = age.as_secs();
+    let units = [("d", 86_400), ("h", 3600), ("min", 60), ("s", 1)];
+    let is_exact = |&(_, unit_seconds): &(_, u64)| seconds.is_multiple_of(unit_seconds);
+    let (unit, unit_seconds) = units.into_iter().find(is_exact).expect("1 divides it");
+    format!("{}{unit}", seconds / unit_seconds)
 }
 
 fn parse_policy(text: &str) -> anyhow::Result<RetentionPolicy> {
@@ -130,7 +139,7 @@ async fn print_policy(route: &Route, target: &ScopeArguments) -> anyhow::Result<
     let (source, policy) = policy.unzip();
     let policy = policy.unwrap_or_default();
     let limit = match policy.get_max_age() {
-        Some(age) => format!("its log for {}", humantime::format_duration(age)),
+        Some(age) => format!("its log for {}", format_age(age)),
         None => "all its log".to_owned(),
     };
     let cause = source.map_or("default".to_owned(), |source| {
@@ -154,6 +163,13 @@ mod tests {
         }
         for (text, seconds) in [("6min", 360), ("1month", 2_630_016), ("1500ms", 2)] {
             assert_eq!(parse_policy(text).unwrap().max_age_seconds, Some(seconds));
+        }
+    }
+
+    #[test]
+    fn printed_age_is_valid_input() {
+        for text in ["35d", "25h", "6min", "61s"] {
+            assert_eq!(format_age(parse_max_age(text).unwrap()), text);
         }
     }
 }

@@ -270,3 +270,22 @@ async fn status_commands_mark_what_they_cannot_see() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn ids_and_lsns_in_another_form_are_trimmed_or_explained() {
+    let cluster = TestCluster::start(|settings| settings.page_server_count = 0).await;
+    let creation = ["timeline", "create", "--no-consumer"];
+    let id = format!("{}\r", cluster.run_command(&creation).await.trim());
+    let hint = "postgres list --json";
+    for (arguments, expected) in [
+        (&["timeline", "status", "shop"][..], hint),
+        (&["retention", "show", "shop"], hint),
+        (
+            &["timeline", "expire", &id, "--before-lsn=1/B00000"],
+            "4306501632",
+        ),
+    ] {
+        expect_failure(cluster.build_command(arguments), expected).await;
+    }
+    cluster.run_command(&["timeline", "delete", &id]).await;
+}
