@@ -6,6 +6,8 @@
 
 **Cause.** `negotiate_tls` takes a TLS ClientHello for a plaintext startup message.
 
-**Open.** No fix has been tried. The gateway must peek at the first byte, and offer the ALPN name `postgresql`, which its shared TLS configuration lacks.
+**Fix.** The gateway peeks at the first byte, and starts the handshake if that is one's. It offers the ALPN name `postgresql`, which libpq then requires.
 
-**Test.** `known_issue_gateway_refuses_a_direct_tls_handshake`. The same client succeeds after PostgreSQL's own negotiation.
+**Cost.** One system call for each connection.
+
+**Test.** `postgres::logins::gateway_accepts_a_direct_tls_handshake`.

@@ -6,6 +6,8 @@
 
 **Cause.** libpq tries no other host after a failed TLS handshake, and only the module rotates the hosts.
 
-**Open.** No fix has been tried. libpq moves on after a refused connection, so such a gateway could close its listener.
+**Fix.** A gateway checks its certificate every second, and closes `pg_listen` while that is expired. libpq moves on after a refused connection.
 
-**Test.** `known_issue_receivewal_stays_at_a_gateway_whose_certificate_has_expired`. The same command succeeds once that gateway is stopped.
+**Cost.** A client of only that gateway sees a refusal instead of the expiry, which the gateway logs.
+
+**Test.** `postgres::logins::receivewal_skips_a_gateway_whose_certificate_has_expired`, which also renews the certificate.

@@ -6,6 +6,9 @@
 
 **Cause.** The crate `postgres-protocol` has that fixed limit.
 
-**Open.** No fix has been tried. It needs another SCRAM client, which must derive the key outside the thread that ingests other databases.
+**Fix.** `scram.rs` computes the exchange with `aws-lc-rs`, outside the thread that ingests other databases. It accepts 10,000,000 iterations, and names `scram_iterations` beyond that,
+because a server could otherwise occupy a core for minutes.
 
-**Test.** `known_issue_password_with_200_000_scram_iterations_is_refused`. With 4,096 iterations, `ingest` streams.
+**Cost.** About 100 lines that a library had. The one in `pgwire` comes only with its whole client.
+
+**Tests.** `postgres::logins::password_with_200_000_scram_iterations_is_accepted`, and `scram::tests`, which compares each message with that of `postgres-protocol`.

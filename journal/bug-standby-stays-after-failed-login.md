@@ -6,7 +6,7 @@
 
 **Cause.** libpq tries no other host after a failed TLS handshake. The module rotated the hosts only after a timeout.
 
-**Fix.** It rotates them after any failed login. `pg_receivewal` has no module, and still stays at that host.
+**Fix.** It rotates them after any failed login. `pg_receivewal` has no module, and needs [a closed listener](bug-receivewal-stays-at-expired-gateway.md).
 
 **Cost.** None.
 

@@ -80,7 +80,7 @@ async fn serve_gateway(settings: GatewaySettings, context: ServiceContext) -> an
     let contact = Contact::default();
     if let Some(address) = settings.postgres.pg_listen {
         let (listener, sender) = (
-            transport.bind_listener(address).await?,
+            postgres::ReplicationListener::bind(transport.clone(), address).await?,
             WalSender::new(client.clone(), pins.clone()),
         );
         tokio::spawn(postgres::serve_standbys(

@@ -1,7 +1,7 @@
 //! A connection to PostgreSQL: framing, authentication and simple queries.
 //!
 //! `tokio-postgres` has neither the `replication` startup parameter nor the copy-both mode, so this
-//! module uses the message and SCRAM code beneath it.
+//! module uses the message code beneath it.
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use fallible_iterator::FallibleIterator;
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::authentication::sasl::SCRAM_SHA_256;
 use postgres_protocol::message::backend::{ERROR_RESPONSE_TAG, ErrorResponseBody, Header, Message};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use walbroker_core::Lsn;
 use walbroker_core::timeouts::INGESTION_STREAM_TIMEOUT;
 
+use crate::scram::ScramClient;
 use crate::socket::Socket;
 use crate::{PostgresError, PrimarySettings};
 
@@ -201,9 +202,7 @@ impl Connection {
             match connection.reader.read_message().await? {
                 Message::AuthenticationOk | Message::BackendKeyData(_) => {}
                 Message::AuthenticationSasl(_) => {
-                    connection
-                        .exchange_scram(&settings.read_password()?)
-                        .await?
+                    connection.exchange_scram(settings.read_password()?).await?
                 }
                 Message::ReadyForQuery(_) => return Ok(connection),
                 _ => {
@@ -305,26 +304,33 @@ impl Connection {
         }
     }
 
-    async fn exchange_scram(&mut self, password: &str) -> Result<(), PostgresError> {
-        let convert_error = |error: io::Error| PostgresError::Authentication(error.to_string());
-        let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
+    async fn exchange_scram(&mut self, password: String) -> Result<(), PostgresError> {
+        let scram = ScramClient::new();
+        let message = scram.format_first_message();
         self.writer
             .send_message(|buffer| {
-                frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), buffer)
+                frontend::sasl_initial_response(SCRAM_SHA_256, message.as_bytes(), buffer)
             })
             .await?;
         let Message::AuthenticationSaslContinue(challenge) = self.reader.read_message().await?
         else {
             return Err(build_protocol_error("AuthenticationSASLContinue"));
         };
-        scram.update(challenge.data()).map_err(convert_error)?;
+        let challenge = String::from_utf8_lossy(challenge.data()).into_owned();
+        // This thread also ingests other databases.
+        let task = tokio::task::spawn_blocking(move || scram.compute_proof(&password, &challenge));
+        let proof = task.await.map_err(io::Error::other)??;
         self.writer
-            .send_message(|buffer| frontend::sasl_response(scram.message(), buffer))
+            .send_message(|buffer| frontend::sasl_response(proof.client_message.as_bytes(), buffer))
             .await?;
-        let Message::AuthenticationSaslFinal(proof) = self.reader.read_message().await? else {
+        let Message::AuthenticationSaslFinal(signature) = self.reader.read_message().await? else {
             return Err(build_protocol_error("AuthenticationSASLFinal"));
         };
-        scram.finish(proof.data()).map_err(convert_error)
+        if signature.data() != proof.expected_server_message.as_bytes() {
+            let cause = "the server's SCRAM signature is wrong";
+            return Err(PostgresError::Authentication(cause.into()));
+        }
+        Ok(())
     }
 }
 

@@ -34,6 +34,7 @@ mod replication;
 mod reports;
 mod requirements;
 mod restore;
+mod scram;
 mod sender;
 mod server;
 mod server_settings;

@@ -2,22 +2,25 @@
 
 mod calls;
 mod ingestion;
+mod listener;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use walbroker_catalog::{DatabaseServer, check_database_name};
 use walbroker_postgres::{DEFAULT_POOL, PostgresError, PrimarySettings, WalSender};
-use walbroker_proto::accept_connection;
 use walbroker_service::{ServiceContext, add_metric};
 
 pub(crate) use self::calls::create_service;
 pub(crate) use self::ingestion::ingest_databases;
+pub(crate) use self::listener::ReplicationListener;
 use crate::contact::Contact;
+
+const CERTIFICATE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How a gateway serves PostgreSQL.
 #[derive(Clone, Debug, clap::Args)]
@@ -76,7 +79,7 @@ impl PostgresSettings {
 
 /// Serves replication connections until the shutdown.
 pub(crate) async fn serve_standbys(
-    listener: TcpListener,
+    mut listener: ReplicationListener,
     sender: WalSender,
     contact: Contact,
     context: ServiceContext,
@@ -87,11 +90,13 @@ pub(crate) async fn serve_standbys(
         "Connections of PostgreSQL standbys and pg_receivewal",
     );
     let mut connections = JoinSet::new();
+    let mut certificate_checks = tokio::time::interval(CERTIFICATE_CHECK_INTERVAL);
     loop {
         tokio::select! {
             () = context.shutdown.cancelled() => return,
             Some(_) = connections.join_next() => {}
-            (stream, address) = accept_connection(&listener) => {
+            _ = certificate_checks.tick() => listener.update_socket().await,
+            (stream, address) = listener.accept_stream() => {
                 let (sender, isolation) = (sender.clone(), contact.clone().wait_for_isolation());
                 connections.spawn(async move {
                     let outage = async { isolation.await.message().to_owned() };

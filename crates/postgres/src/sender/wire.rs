@@ -27,6 +27,9 @@ const READ_BYTES: usize = 1 << 10;
 
 const TEXT_TYPE: u32 = 25;
 
+/// The first byte of a TLS handshake. A startup message that began with it would have 352 MiB.
+const TLS_HANDSHAKE_TYPE: u8 = 0x16;
+
 /// Creates an error that the client gets with the SQLSTATE `code`.
 pub(super) fn build_error(code: &str, message: impl ToString) -> PostgresError {
     let (code, message) = (code.to_owned(), message.to_string());
@@ -221,6 +224,12 @@ async fn negotiate_tls(
     receiver: &mut Receiver<TcpStream>,
     has_credentials: bool,
 ) -> Result<bool, PostgresError> {
+    let mut first_byte = [0];
+    receiver.socket.peek(&mut first_byte).await?;
+    if first_byte == [TLS_HANDSHAKE_TYPE] {
+        let message = "the client has sslnegotiation=direct, but the gateway has no tls_directory";
+        return (has_credentials.then_some(true)).ok_or_else(|| build_error("08P01", message));
+    }
     loop {
         match receiver.read_message().await? {
             PgWireFrontendMessage::SslNegotiation(SslNegotiationMetaMessage::None) => {

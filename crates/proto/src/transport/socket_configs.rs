@@ -37,7 +37,8 @@ impl SocketConfigs {
             server.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
             Ok::<_, rustls::Error>(Arc::new(server))
         };
-        let server = build_server(&[&rustls::version::TLS13], &[])?;
+        // libpq requires this protocol with `sslnegotiation=direct`. A framed session offers none.
+        let server = build_server(&[&rustls::version::TLS13], &[b"postgresql"])?;
         let grpc_server = build_server(rustls::DEFAULT_VERSIONS, &[b"h2"])?;
         let client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?

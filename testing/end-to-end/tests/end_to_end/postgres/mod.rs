@@ -20,7 +20,7 @@ mod ingestion;
 mod initialization;
 mod interruptions;
 mod known_issues;
-mod known_outages;
+mod logins;
 mod module;
 mod names;
 mod operations;
