@@ -6,6 +6,10 @@
 
 **Cause.** PostgreSQL asks `restore_command` before it reads `pg_wal`, and `read_segment` treats an expired segment as fatal.
 
-**Open.** Returning the server's own file was suggested, and is unsafe alone: an incomplete file would end a recovery early without an error. The file must also be shown to be complete.
+**Fix.** `restore-wal` returns a standby's own file if its segment has expired, or precedes the live successor of a deleted timeline, and the standby has begun the next segment.
+So a chain of own files leads to one that the log has, which is compared. Returning any own file was suggested, and is unsafe: an incomplete one would end a recovery early
+without an error. A recovery without `standby.signal` still fails.
 
-**Test.** `known_issue_standby_cannot_restart_after_the_expiry_of_its_restart_point`. Without the expiry, the standby starts.
+**Cost.** Two files are read for each such segment.
+
+**Tests.** In `postgres::expiry`: `standby_restarts_after_the_expiry_of_its_restart_point`, which first hides the next file, and `standby_restarts_after_the_deletion_of_the_timeline_of_its_restart_point`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use walbroker_catalog::MAX_POSTGRES_TIMELINE;
 use walbroker_client::ClientError;
-use walbroker_core::{Lsn, SegmentSizeError, TenantId, TimelineId};
+use walbroker_core::{Lsn, NodeId, SegmentSizeError, TenantId, TimelineId};
 
 use crate::names::SlotName;
 use crate::{WalSource, format_lsn};
@@ -94,6 +94,8 @@ pub enum PostgresError {
     },
     #[error("the server has removed the WAL segment at LSN {}, and nothing shows that it replayed the timeline's: recover a base backup with this version's `walbroker postgres restore-wal`, or with a wal_keep_size that retains that segment", format_lsn(*.0))]
     UnverifiedSegment(Lsn),
+    #[error("the standby may have diverged: its data directory has started as a primary at LSN {}, which walbroker had not confirmed, and the log there cannot be read; repeat the failover once it can, or use another standby or a new base backup: {cause}", format_lsn(*lsn))]
+    UnverifiedStart { lsn: Lsn, cause: String },
     #[error("cannot fail over to this standby: {0}")]
     UnfitStandby(&'static str),
     #[error("the timeline is sealed at LSN {}, but the standby's replay stands at LSN {}, so it was not promoted: check its log and restore_command, which it does not run while it streams from primary_conninfo, and repeat the failover", format_lsn(*end_lsn), format_lsn(*replay_lsn))]
@@ -200,6 +202,8 @@ pub enum PostgresError {
         timeline: TimelineId,
         tenant: TenantId,
     },
+    #[error("{name} is a database of tenant {tenant}: pass --tenant {tenant}")]
+    OtherTenant { name: String, tenant: TenantId },
     #[error(
         "the server belongs to {owner}, whose slot {slot} it has: check its address; if it is a copy, or a fenced primary that becomes a separate database, drop that slot first"
     )]
@@ -213,6 +217,8 @@ pub enum PostgresError {
     },
     #[error("the data directory's file walbroker_timelines must list timeline ids, but has {0:?}")]
     InvalidTimelineList(String),
+    #[error("{0:?} is not a directory: expected that of the backup, which has its backup_label")]
+    NoBackupDirectory(PathBuf),
     #[error("{} has no valid line START WAL LOCATION", .0.display())]
     InvalidBackupLabel(PathBuf),
     #[error(
@@ -278,6 +284,10 @@ pub enum PostgresError {
         "timeline {0} has no external consumer: only one that was created with --consumer takes restart points"
     )]
     NotExternal(TimelineId),
+    #[error(
+        "timeline {timeline} has no consumer {node}: use the certificate of its consumer, of its tenant's writer or of admin"
+    )]
+    WrongConsumer { timeline: TimelineId, node: NodeId },
     #[error("no quorum of replicas confirmed the restart point within {timeout:?}: {brokers}")]
     Unconfirmed { timeout: Duration, brokers: String },
 }

@@ -25,6 +25,7 @@ mod link_owner;
 mod listing;
 mod named_setup;
 mod names;
+mod own_segments;
 mod ownership;
 mod prefetch;
 mod promotion;

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use walbroker_catalog::{CatalogError, TimelineSpec};
+use walbroker_catalog::{CatalogError, ConsumerSpec, TimelineSpec};
 use walbroker_client::{Client, ClientError};
+use walbroker_core::protocol::Refusal;
 use walbroker_core::{Lsn, TimelineId};
 use walbroker_remote_store::StoreError;
 
@@ -17,6 +18,7 @@ use crate::history_digests::format_segment_digests;
 use crate::initial_history::format_initial_history_name;
 use crate::lineage::{Entry, Lineage, find_confirmed_entry, look_up_timeline};
 use crate::names::{parse_history_name, parse_timeline_number};
+use crate::own_segments::find_passed_segment;
 use crate::ownership::RecordedTimelines;
 use crate::promotion::{has_seal_promise, poll_seal_promise};
 use crate::records::{
@@ -115,11 +117,7 @@ async fn read_lineage_file(
                 }
                 tokio::time::sleep(LINK_POLL_INTERVAL).await
             }
-            _ => {
-                return check_superseded(client, timeline, owner, name, data_directory)
-                    .await
-                    .map(|()| None);
-            }
+            _ => return find_superseded_file(client, timeline, owner, name, data_directory).await,
         }
     };
     let file = WalFileName::parse(name, spec.segment_size)?;
@@ -132,7 +130,18 @@ async fn read_lineage_file(
     }
     let directory = PrefetchDirectory::find(data_directory, timeline);
     let local_path = data_directory.join("pg_wal").join(name);
-    read_segment(client, &spec, range, directory, local_path, timeout).await
+    match read_segment(client, &spec, range, directory, local_path, timeout).await {
+        Err(
+            error @ PostgresError::Client(ClientError::Refused {
+                refusal: Refusal::BeforeStart { .. },
+                ..
+            }),
+        ) => match find_passed_segment(data_directory, name) {
+            Some(path) => Ok(Some(WalFile::Unchanged(path))),
+            None => Err(error),
+        },
+        result => result,
+    }
 }
 
 /// Returns whether the newest timeline in the lineage of `timeline` is sealed.
@@ -353,10 +362,15 @@ fn prepend_local_ancestors(
     let number = timeline.get_postgres_timeline();
     let oldest_entry = history.0.first().copied();
     let numbers = Vec::from_iter(history.0.iter().map(|entry| entry.0).chain([number]));
-    let initial_name = format_initial_history_name(timeline.with_postgres_timeline(numbers[0]));
+    let get_saved_name =
+        |number| format_initial_history_name(timeline.with_postgres_timeline(number));
     let files = (numbers.iter())
         .map(|&number| (number, format!("pg_wal/{number:08X}.history")))
-        .chain([(numbers[0], initial_name)]);
+        .chain(
+            numbers
+                .iter()
+                .map(|&number| (number, get_saved_name(number))),
+        );
     for (number, path) in files {
         let content = read_optional_file(&data_directory.join(path))?;
         let local = History::parse(&String::from_utf8_lossy(&content.unwrap_or_default()));
@@ -378,13 +392,15 @@ fn prepend_local_ancestors(
 
 /// Checks that the server recovers into a later timeline that holds the segment `name` of `owner`,
 /// which is not live. After a miss, PostgreSQL asks for the same segment on each ancestor timeline.
-async fn check_superseded(
+///
+/// A standby may instead have its own file, if that precedes a live successor of the deleted `owner`.
+async fn find_superseded_file(
     client: &Client,
     timeline: TimelineId,
     owner: TimelineId,
     name: &str,
     data_directory: &Path,
-) -> Result<(), PostgresError> {
+) -> Result<Option<WalFile>, PostgresError> {
     let mut lineage = Lineage::default();
     lineage.load_relatives(client, timeline).await?;
     for spec in lineage.iter_specs().filter(|spec| spec.id > owner) {
@@ -402,7 +418,14 @@ async fn check_superseded(
         // A server has the history file of its target timeline.
         let history_path = data_directory.join(format!("pg_wal/{number:08X}.history"));
         if is_superseded && read_optional_file(&history_path)?.is_some() {
-            return Ok(());
+            return Ok(None);
+        }
+        let history = lineage.build_history(spec.id);
+        if history.find_switch_lsn(file.postgres_timeline).is_some()
+            && lsn < spec.start_lsn
+            && let Some(path) = find_passed_segment(data_directory, name)
+        {
+            return Ok(Some(WalFile::Unchanged(path)));
         }
     }
     Err(PostgresError::MissingTimeline {
@@ -453,6 +476,14 @@ async fn read_committed(
             Err(StoreError::NotFound { .. }) => {}
             Err(error) => tracing::warn!(%error, "reading the WAL file from the replicas"),
         }
+    }
+    // The replicas would refuse until the timeout, in case their catalog is outdated.
+    let identity = client.get_transport().get_own_identity();
+    if let Some(node) = identity.get_consumer_id()
+        && spec.consumer != ConsumerSpec::External(node)
+    {
+        let timeline = spec.id;
+        return Err(PostgresError::WrongConsumer { timeline, node });
     }
     let reader = client.get_reader();
     let end_lsn = reader

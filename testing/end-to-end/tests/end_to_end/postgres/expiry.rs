@@ -1,9 +1,10 @@
-//! No expiry removes the WAL that verifies a crashed primary.
+//! No expiry removes the WAL that verifies a crashed primary, or stops a standby that is up to date.
 
 use walbroker_core::Lsn;
+use walbroker_local_cluster::Signal;
 
 use super::fixture::*;
-use super::operations::{query_lsn, reload_settings};
+use super::operations::{query_lsn, read_server_log, reload_settings, wait_for_rows};
 use crate::support::wait_until;
 
 /// Crashes the primary inside a record of several segments. Returns the segment with the last commit,
@@ -79,4 +80,74 @@ async fn policy_keeps_the_last_transaction_until_a_later_one_is_stored() {
         fetch_start_lsn().await > last_lsn
     })
     .await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_restarts_after_the_expiry_of_its_restart_point() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    let arguments = format!("%f %p --timeout 90s {}", fixture.format_nodes_flag());
+    // Without the store, `restore-wal` cannot read a segment between its expiry and its deletion.
+    let settings = format!(
+        "restore_command = '{}/walbroker postgres restore-wal {} {arguments}'",
+        fixture.cluster.get_directory().display(),
+        fixture.spec.id
+    );
+    let mut standby = fixture.start_standby("standby", &settings).await;
+    let restart_lsn = query_lsn(&standby, "(pg_control_checkpoint()).redo_lsn").await;
+    for _ in 0..3 {
+        fixture.insert_rows(1).await;
+        query_lsn(&fixture.primary, "pg_switch_wal()").await;
+    }
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut standby, 4).await;
+    standby.stop_server(Signal::QUIT).await.unwrap();
+    let expiry_lsn = fixture.spec.segment_size.round_down(restart_lsn) + SEGMENT_BYTES;
+    for node in fixture.spec.membership.members {
+        wait_until("the later segment is trimmed", async || {
+            fixture.get_progress(node).await.start_lsn > expiry_lsn
+        })
+        .await;
+    }
+    let result = fixture.client.expire_log(fixture.spec.id, expiry_lsn).await;
+    assert_eq!(result.unwrap().archive_start_lsn, expiry_lsn);
+    // A log node also serves expired bytes from its memory.
+    fixture.kill_nodes(&[1, 2, 3].map(get_log_node));
+    fixture.cluster.start_nodes().await.unwrap();
+
+    // Without the next file, nothing shows that the expired one is complete.
+    let name = format_file_name(expiry_lsn.0 / SEGMENT_BYTES);
+    let path = standby.data_directory.join("pg_wal").join(name);
+    std::fs::rename(&path, path.with_extension("hidden")).unwrap();
+    standby.start_server().await.unwrap_err();
+    assert!(read_server_log(&standby).contains("the LSN has expired"));
+
+    std::fs::rename(path.with_extension("hidden"), path).unwrap();
+    standby.start_server().await.unwrap();
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut standby, 5).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_restarts_after_the_deletion_of_the_timeline_of_its_restart_point() {
+    let mut fixture = Fixture::start_with(&["init"], &[]).await;
+    let successor = fixture.start_standby("successor", "").await;
+    let mut standby = fixture.start_standby("standby", "").await;
+    fixture.insert_rows(1).await;
+    query_lsn(&fixture.primary, "pg_switch_wal()").await;
+    fixture.insert_rows(1).await;
+    let predecessor = fixture.spec.id.to_string();
+    fixture.destroy_primary().await;
+    let timeline = fixture.run_failover(&successor).await;
+    fixture.attach_primary(successor, &timeline).await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut standby, 3).await;
+    standby.stop_server(Signal::QUIT).await.unwrap();
+    let arguments = ["timeline", "delete", &predecessor, "--discard-predecessor"];
+    fixture.cluster.run_command(&arguments).await;
+
+    standby.start_server().await.unwrap();
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut standby, 4).await;
 }
