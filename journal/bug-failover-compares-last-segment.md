@@ -26,7 +26,14 @@ A healthy standby has the file of its source, whose record the log has. A copy t
 **Its cost.** One record and three syncs for each start. A former primary that starts as a primary again, accepts a connection and then crashes now needs `pg_rewind`, as it did after a clean stop.
 The failover reads one more block, and waits up to 3 s for it in a store outage.
 
-**Open.** The copy is still promoted if it ran with the module of 0.6.0, if the log at its start has expired, or during a store outage. Refusing then would refuse every standby of a primary that has run for longer than its retention.
+**Third fix.** The copy was still promoted if the log at its start had expired, or in a store outage. Refusing then would have refused every standby of a primary that has run for longer than its retention.
+So the primary marks the file once ingestion has confirmed the record, which never happens on a copy. If the log cannot supply the record, `failover` requires that mark.
+
+**Its cost.** Two more syncs for each start. A standby from a backup that was taken between a start and its first stream is refused while that WAL is unreadable, as is a primary that crashed in that interval.
+
+**Open.** A copy that ran with the module of 0.6.0, or with none, has written no record. Once it has removed its own WAL, only its pages differ from a healthy standby's, and the log has no pages to compare.
+Refusing every standby without a record would refuse all those of a primary that has not restarted since `init` or the upgrade.
 
 **Tests.** `postgres::diverged_standbys::`: `failover_refuses_a_diverged_standby_whose_last_segment_is_equal`, `failover_refuses_a_diverged_standby_that_has_removed_its_own_wal`,
+`failover_refuses_a_diverged_standby_whose_start_record_is_unreadable`, `failover_accepts_a_confirmed_start_record_that_is_unreadable`,
 `failover_accepts_the_start_record_of_a_restarted_primary` and `known_issue_failover_promotes_a_diverged_standby_without_a_start_record`.

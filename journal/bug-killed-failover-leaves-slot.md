@@ -6,6 +6,9 @@
 
 **Cause.** Only the failing command names `walbroker_failover_TIMELINE`, and the module's worker skips failover slots.
 
-**Open.** No fix has been tried. The worker could run on every standby, and drop that slot once replay is on a later, linked timeline.
+**Fix.** That worker runs on every standby, and drops the slot once replay is on a later timeline. Gateways and `restore-wal` serve only linked timelines, so no repetition needs it then.
+A standby that streams from another server can reach an unlinked one, and keeps the slot.
 
-**Test.** `known_issue_slot_of_a_killed_failover_stays_on_its_standby`. It creates the slot and the seal itself, because no kill hits that interval reliably.
+**Cost.** Each standby uses one of `max_worker_processes`, and lists its slots every second.
+
+**Test.** `postgres::slots::standby_drops_the_slot_of_a_killed_failover_once_it_follows_a_successor`. It creates the slot and the seal itself, because no kill hits that interval reliably.

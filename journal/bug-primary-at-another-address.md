@@ -57,3 +57,9 @@ The tests in `first_commits.rs` use the default. They first accepted one success
 That review also found that a process that freezes before it streams would pause the timeout forever, with health `ok`. The pause now ends after 30 s.
 
 **Prepared transactions.** The first hint said "rolled back" for `COMMIT PREPARED` and `ROLLBACK PREPARED` too, although their transaction remains prepared. They now have their own.
+
+## Why the health stays `ok`
+
+This was examined again for 0.7.0. Take one run in which the primary stays stopped, and one in which it starts where no gateway looks. Every node gets the same messages in both, so any
+rule gives both the same health. `degraded` would be wrong for each suspended database, and `ok` is wrong for the moved one. Only a message from the server can differ, which needs an
+address and a certificate in each server: a new setting. The finding `primary_stopped` and the commit's error remain the evidence.

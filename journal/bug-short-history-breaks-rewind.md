@@ -11,9 +11,10 @@ includes that file. For backups without WAL, `init` makes the server copy its hi
 
 **Cost.** One SQL session and one small file, for an unlinked `init` on a server that was once promoted.
 
-**Open.** A role that may only replicate cannot write that file, so `init` only logs that, and a lineage of 0.4.0 has none. The catalog keeps no
-link of a timeline that is not live. Storing the history there needs a format that nodes of 0.4.0 accept, and was not built. The module could copy the file, but the
-open test has a server without it.
+**Second fix.** A role that may only replicate cannot write that file, and a lineage of 0.4.0 has none. So the module writes it too, at each replication connection, for each timeline whose slot the server has.
+`restore-wal` reads the file of any timeline of the history.
 
-**Test.** `history_keeps_the_timelines_before_the_lineage` and `rewind_succeeds_after_a_backup_without_wal` in `postgres::histories`.
-The remainder is `known_issue_rewind_fails_after_a_backup_without_the_history_file`.
+**Open.** A server without the module, and with such a role or lineage. The catalog keeps no link of a timeline that is not live. Storing the history there needs a new format, and was not built.
+
+**Tests.** `history_keeps_the_timelines_before_the_lineage`, `rewind_succeeds_after_a_backup_without_wal` and `module_saves_the_history_that_init_may_not_write` in `postgres::histories`.
+The remainder is `known_issue_rewind_lacks_the_history_file_without_the_module`.

@@ -23,8 +23,12 @@ assumed that a restarted primary must answer every read.
 **Cost.** A restarted primary answers no read of a table until walbroker streams, so not in an outage. A terminated backend keeps its connection slot until then. Each writing
 transaction has two more system calls, and each statement on a table one.
 
-**What remains.** Roles, the list of databases and the errors of statements about missing or existing objects can still reflect such a transaction.
+**Roles and databases.** Shared catalogs were first exempt as a whole, so `pg_roles` and `pg_database` showed such a transaction. They now wait too, unless a monitoring view joins them.
+`checkAsUser` tells a view's join from the statement's own. So `pg_stat_database` and a pool's `auth_query` also wait after a start.
+
+**What remains.** A login, a cast such as `::regclass` and the errors about missing or existing objects can still reflect such a transaction. They use PostgreSQL's catalog cache, which has no hook.
+Refusing all logins would lock out `init`, `failover` and Patroni, which bring the confirmation about. Refusing only unprivileged roles would stop monitoring in an outage, and miss an unconfirmed superuser.
 [Logical decoding](bug-logical-decoding-before-quorum.md) has its own fix.
 
 **Tests.** `postgres::module::terminated_commit_stays_invisible_until_a_quorum_has_it` and `restarted_primary_shows_no_transaction_until_a_quorum_has_it`.
-`known_issue_restarted_primary_shows_an_unconfirmed_role` shows what remains.
+`known_issue_restarted_primary_accepts_a_login_of_an_unconfirmed_role` shows what remains.

@@ -6,6 +6,7 @@ use std::sync::{Once, OnceLock};
 
 use crate::STANDBY_NAME;
 use crate::cancellation::{defer_cancellation, resume_cancellation};
+use crate::confirmed_shutdown::install_exit_hook;
 use crate::connections::register_connection;
 use crate::ffi::{self, Pointer, get_setting, report_message};
 use crate::first_commit::{
@@ -13,7 +14,8 @@ use crate::first_commit::{
 };
 use crate::functions::{log_sequence_use, reset_sequence_use};
 use crate::ownership::record_timelines;
-use crate::start_record::write_start_record;
+use crate::reads::{READ_HINT, is_definition, wait_for_confirmed_start};
+use crate::start_record::{confirm_start_record, write_start_record};
 use crate::termination::{defer_termination, resume_termination};
 
 static NEXT_UTILITY_HOOK: OnceLock<ffi::ProcessUtility> = OnceLock::new();
@@ -34,6 +36,7 @@ unsafe extern "C" fn handle_transaction_event(event: c_int, _argument: Pointer) 
             ffi::XACT_EVENT_PRE_COMMIT => {
                 // The start of a connection is a transaction too.
                 write_start_record();
+                confirm_start_record();
                 if ffi::am_walsender {
                     admit_standby();
                 }
@@ -75,7 +78,11 @@ unsafe extern "C" fn handle_utility_statement(
         let tag = CStr::from_ptr(ffi::GetCommandTagName(ffi::CreateCommandTag(statement)));
         // Both fail in a subtransaction, whose abort would not resume cancellation.
         if [c"COMMIT PREPARED", c"ROLLBACK PREPARED"].contains(&tag) && !ffi::IsSubTransaction() {
+            // A client takes the absence of its transaction for an earlier success.
+            wait_for_confirmed_start(PREPARED_HINT);
             protect_commit(true, PREPARED_HINT);
+        } else if is_definition(tag) {
+            wait_for_confirmed_start(READ_HINT);
         }
         NEXT_UTILITY_HOOK.wait()(
             statement,
@@ -135,6 +142,7 @@ unsafe fn admit_standby() {
                 c"Give this replication client another application_name. A standby's default is its cluster_name.",
             );
         }
+        install_exit_hook();
     }
     register_connection();
 }

@@ -38,8 +38,9 @@ pub(crate) const WL_TIMEOUT: c_int = 1 << 3;
 pub(crate) const WL_EXIT_ON_PM_DEATH: c_int = 1 << 5;
 pub(crate) const PG_WAIT_EXTENSION: u32 = 0x0700_0000;
 
-/// The offset of `state` in `pg_control`, and its value in a running standby.
+/// The offset of `state` in `pg_control`, and its values in a stopped primary and in a running standby.
 pub(crate) const CONTROL_STATE_OFFSET: usize = 16;
+pub(crate) const DB_SHUTDOWNED: c_int = 1;
 pub(crate) const DB_IN_ARCHIVE_RECOVERY: c_int = 5;
 
 /// The offset of `checkPoint` in `pg_control`.
@@ -254,6 +255,8 @@ unsafe extern "C" {
     pub(crate) fn XLogFlush(lsn: u64);
     pub(crate) fn XLogInsert(manager: u8, kind: u8) -> u64;
     pub(crate) fn XLogRegisterData(data: *const c_char, byte_count: u32);
+    pub(crate) fn before_shmem_exit(callback: unsafe extern "C" fn(c_int, usize), argument: usize);
+    pub(crate) fn get_rel_name(id: u32) -> *const c_char;
     pub(crate) fn load_file(name: *const c_char, is_restricted: bool);
     pub(crate) fn pfree(allocation: Pointer);
     pub(crate) fn pg_strong_random(buffer: Pointer, byte_count: usize) -> bool;
@@ -323,12 +326,25 @@ pub(crate) unsafe fn get_blocking_receiver_indexes() -> [usize; 5] {
     }
 }
 
-/// Returns the offset of `relid` in the entries that [`CheckPermissions`] gets, and the index of their list
-/// among its arguments. They are `RangeTblEntry` in version 15, and later `RTEPermissionInfo`.
-pub(crate) unsafe fn get_permission_entry_layout() -> (usize, usize) {
-    match unsafe { get_server_version() } {
-        ..16 => (8, 0),
-        _ => (4, 1),
+/// The entries that [`CheckPermissions`] gets: `RangeTblEntry` in version 15, and later `RTEPermissionInfo`.
+pub(crate) struct PermissionLayout {
+    /// Which argument lists them.
+    pub(crate) argument_index: usize,
+    /// Of `relid`.
+    pub(crate) relation_offset: usize,
+    /// Of `checkAsUser`, which is zero unless a view or a rule reads the relation.
+    pub(crate) owner_offset: usize,
+}
+
+pub(crate) unsafe fn get_permission_layout() -> PermissionLayout {
+    let (argument_index, relation_offset, owner_offset) = match unsafe { get_server_version() } {
+        ..16 => (0, 8, 200),
+        _ => (1, 4, 24),
+    };
+    PermissionLayout {
+        argument_index,
+        relation_offset,
+        owner_offset,
     }
 }
 

@@ -5,13 +5,16 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::ffi::{self, Pointer};
-use crate::reads::wait_for_confirmed_start;
+use crate::reads::{READ_HINT, wait_for_confirmed_start};
 
 const NEXTVAL_ID: u32 = 1574;
 
 /// `lo_export`, `lo_open`, `pg_prepared_xact`, `txid_status`, both `lo_get`, `pg_xact_commit_timestamp`,
 /// `pg_sequence_last_value` and `pg_xact_status`.
 const READING_FUNCTION_IDS: [u32; 9] = [765, 952, 1065, 3360, 3458, 3459, 3581, 4032, 5066];
+
+/// `to_regclass` and its relatives, with which a migration tests whether an object exists.
+const LOOKUP_FUNCTION_IDS: [u32; 9] = [3476, 3479, 3492, 3493, 3494, 3495, 4086, 4093, 4195];
 
 static NEXT_ACCESS_HOOK: OnceLock<Option<ffi::ObjectAccess>> = OnceLock::new();
 
@@ -41,8 +44,10 @@ unsafe extern "C" fn handle_object_access(
         }
         if object_id == NEXTVAL_ID {
             HAS_CALLED_NEXTVAL.store(true, Relaxed);
-        } else if READING_FUNCTION_IDS.contains(&object_id) {
-            wait_for_confirmed_start();
+        } else if READING_FUNCTION_IDS.contains(&object_id)
+            || LOOKUP_FUNCTION_IDS.contains(&object_id)
+        {
+            wait_for_confirmed_start(READ_HINT);
         }
     }
 }

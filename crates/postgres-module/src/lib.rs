@@ -16,14 +16,15 @@
 //! | Logical decoding, which reads the local WAL | It waits before each commit record. |
 //!
 //! `first_commit` makes a server that walbroker has not found refuse commits. `promotion` keeps a
-//! crashed standby from becoming a primary, and `old_slots` a former primary from retaining all WAL.
+//! crashed standby from becoming a primary, and `old_slots` a standby from retaining all WAL.
 //! `receiver` gives a standby the timeouts that it lacks, and `ownership` tells the copies of a template apart.
-//! `start_record` does that for the copies of a primary's disk.
+//! `start_record` does that for the copies of a primary's disk. `confirmed_shutdown` lets a demoted primary read.
 //!
 //! Every `unsafe` function here must run on the main thread of a PostgreSQL process.
 
 mod cancellation;
 mod commits;
+mod confirmed_shutdown;
 mod connections;
 mod conninfo;
 mod decoding;
@@ -91,6 +92,7 @@ unsafe extern "C" fn initialize_module() {
             );
         }
         start_guard::register_resource_manager();
+        confirmed_shutdown::clear_confirmed_shutdown();
         // No standby can connect in single-user mode, or to a server that pg_upgrade runs.
         if !ffi::IsPostmasterEnvironment || ffi::IsBinaryUpgrade {
             override_setting(c"synchronous_standby_names", c"");

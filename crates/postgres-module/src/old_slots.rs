@@ -1,4 +1,5 @@
-//! A standby's worker that drops the slots which the server had as a primary. They would retain all WAL.
+//! A standby's worker that drops the slots which the server had as a primary, or of an interrupted failover.
+//! They would retain all WAL.
 //!
 //! A slot stays until replay has left its PostgreSQL timeline. Until then, the server can still become
 //! that timeline's primary again, or supply its WAL to a failover.
@@ -6,17 +7,18 @@
 use std::ffi::{CStr, CString, c_int};
 use std::{fs, io};
 
-use crate::ffi::{self, BackgroundWorker, report_message};
+use crate::ffi::{self, BackgroundWorker, get_setting, report_message};
+use crate::receiver::GATEWAY_USER_SUFFIX;
 
 const POLL_INTERVAL_MILLISECONDS: libc::c_long = 1000;
 /// After an error, as for a slot that is in use.
 const RESTART_DELAY_SECONDS: c_int = 10;
 
-/// Registers the worker, if the server has such a slot.
+const INGESTION_PREFIXES: [&str; 2] = ["walbroker_replacement_", "walbroker_"];
+const FAILOVER_PREFIX: &str = "walbroker_failover_";
+
+/// Must run in the postmaster of each standby, because a failover can create its slot at any time.
 pub(crate) unsafe fn register_worker() {
-    if find_oldest_slot().is_none() {
-        return;
-    }
     unsafe {
         let mut library: libc::Dl_info = std::mem::zeroed();
         libc::dladdr(drop_old_slots as *const _, &mut library);
@@ -59,21 +61,24 @@ fn pad_text<const N: usize>(text: &CStr) -> Option<[u8; N]> {
     Some(field)
 }
 
-/// Returns once no such slot is left, or the server is a primary. PostgreSQL then unregisters the worker.
+/// Returns once the server is a primary. PostgreSQL then unregisters the worker.
 #[unsafe(export_name = "walbroker_drop_old_slots")]
 unsafe extern "C" fn drop_old_slots(_argument: usize) {
     unsafe {
-        while ffi::RecoveryInProgress()
-            && let Some((slot_timeline, name)) = find_oldest_slot()
-        {
+        // A standby of another server can reach a timeline that is not linked. A repetition then needs the slot.
+        let conninfo = get_setting(c"primary_conninfo").to_str().unwrap_or("?");
+        let is_linked = conninfo.is_empty() || conninfo.contains(GATEWAY_USER_SUFFIX);
+        while ffi::RecoveryInProgress() {
             let mut replay_timeline = 0;
             ffi::GetXLogReplayRecPtr(&mut replay_timeline);
-            if slot_timeline < replay_timeline {
+            if let Some((slot_timeline, name)) = find_oldest_slot(is_linked)
+                && slot_timeline < replay_timeline
+            {
                 ffi::ReplicationSlotDrop(name.as_ptr().cast(), true);
                 report_message(
                     ffi::LOG,
                     c"walbroker has dropped the replication slot of an earlier timeline",
-                    c"This server was that timeline's primary, and now follows a successor.",
+                    c"This server now follows a successor of that timeline.",
                 );
                 continue;
             }
@@ -91,9 +96,13 @@ unsafe extern "C" fn drop_old_slots(_argument: usize) {
     }
 }
 
-/// Returns the PostgreSQL timeline and the name of the oldest slot that ingestion has used.
-fn find_oldest_slot() -> Option<(u32, [u8; 64])> {
-    let slot = list_slots().ok()?.into_iter().next()?;
+/// Returns the PostgreSQL timeline and the name of the oldest slot that ingestion, or also a failover, has used.
+fn find_oldest_slot(includes_failover: bool) -> Option<(u32, [u8; 64])> {
+    let mut slots = list_slots().ok()?;
+    if includes_failover {
+        slots.extend(list_prefixed_slots(&[FAILOVER_PREFIX]).ok()?);
+    }
+    let slot = slots.into_iter().min()?;
     let name = pad_text(&CString::new(slot.name).ok()?)?;
     Some((slot.postgres_timeline, name))
 }
@@ -106,13 +115,16 @@ pub(crate) struct IngestionSlot {
     name: String,
 }
 
-/// Returns the slots that ingestion has used, oldest first. The slot of a failover is not among them,
-/// because a repetition can need it on a later timeline.
+/// Returns the slots that ingestion has used, oldest first.
 pub(crate) fn list_slots() -> io::Result<Vec<IngestionSlot>> {
+    list_prefixed_slots(&INGESTION_PREFIXES)
+}
+
+/// Returns the slots whose names are one of `prefixes` and a timeline, oldest first.
+fn list_prefixed_slots(prefixes: &[&str]) -> io::Result<Vec<IngestionSlot>> {
     let parse_entry = |entry: fs::DirEntry| {
         let name = entry.file_name().into_string().ok()?;
-        let suffix = name.strip_prefix("walbroker_")?;
-        let timeline = suffix.strip_prefix("replacement_").unwrap_or(suffix);
+        let timeline = (prefixes.iter()).find_map(|prefix| name.strip_prefix(prefix))?;
         let id = u128::from_str_radix(timeline, 16)
             .ok()
             .filter(|_| timeline.len() == 32)?;

@@ -42,15 +42,27 @@ pub(crate) fn show_value(value: String) -> *const c_char {
 
 /// Must run at the start of each replication connection, and so before each base backup.
 pub(crate) unsafe fn record_timelines() {
-    if replace_file(FILE_NAME, &format_timelines()).is_err() {
+    if (replace_file(FILE_NAME, &format_timelines()).and_then(|()| save_histories())).is_err() {
         unsafe {
             report_message(
                 ffi::WARNING,
-                c"walbroker cannot write the file walbroker_timelines in the data directory",
+                c"walbroker cannot write the file walbroker_timelines or walbroker_TIMELINE.history in the data directory",
                 c"Check its free space and permissions, and then take a new base backup.",
             );
         }
     }
+}
+
+/// Copies the history of each slot's timeline out of `pg_wal`, which a base backup may omit. The catalog lacks
+/// the promotions before `init`, so `restore-wal` takes them from these copies, for `pg_rewind`.
+fn save_histories() -> io::Result<()> {
+    for slot in list_slots()? {
+        let history = read_file(&format!("pg_wal/{:08X}.history", slot.postgres_timeline));
+        if !history.is_empty() {
+            replace_file(&format!("walbroker_{}.history", slot.timeline), &history)?;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn read_file(name: &str) -> String {

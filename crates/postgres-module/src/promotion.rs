@@ -52,6 +52,10 @@ fn has_crashed_in_recovery() -> bool {
     read_control_field(ffi::CONTROL_STATE_OFFSET) == Some(ffi::DB_IN_ARCHIVE_RECOVERY.to_ne_bytes())
 }
 
+pub(crate) fn read_checkpoint_lsn() -> Option<u64> {
+    read_control_field(ffi::CONTROL_CHECKPOINT_OFFSET).map(u64::from_ne_bytes)
+}
+
 pub(crate) fn read_control_field<const N: usize>(offset: usize) -> Option<[u8; N]> {
     let content = fs::read("global/pg_control").ok()?;
     content.get(offset..)?.first_chunk().copied()

@@ -16,6 +16,8 @@ pub(crate) struct SharedState {
     pub(crate) unconfirmed_checkpoint_lsn: AtomicU64,
     /// Whether the server has started as a database's primary, and no process has written its start record.
     pub(crate) needs_start_record: AtomicBool,
+    /// The LSN that walbroker must confirm before the start record's file is marked. Zero if none is due.
+    pub(crate) unconfirmed_start_lsn: AtomicU64,
     /// Whether a shutdown has ended the wait of a commit.
     pub(crate) is_stopping: AtomicBool,
     /// Whether a WAL receiver awaits a gateway's answer, or has exited without it or without a login.

@@ -165,7 +165,7 @@ async fn seal_and_promote(
         let (mut server, ancestry, lsn) =
             prepare_comparison(client, standby, session, spec).await?;
         ancestry.verify_earlier_segments(&mut server, lsn).await?;
-        verify_start_record(client, &mut server, spec.id).await?;
+        verify_start_record(client, &mut server, spec.id, timeout).await?;
     }
     // An earlier attempt's slot retains nothing once invalidated, and PostgreSQL 18 cannot reuse it.
     let drop_invalidated_slot = format!(

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use walbroker_client::Client;
+use walbroker_catalog::CatalogError;
+use walbroker_client::{Client, ClientError};
 use walbroker_core::{Lsn, TimelineId};
 
 use crate::PostgresError;
@@ -12,15 +13,25 @@ use crate::server::Server;
 
 const SETTING_NAME: &str = "walbroker.start_record";
 
-/// The record is usually in the store, whose outage must not stop a failover.
+/// A confirmed record is usually in the store, whose outage must not stop a failover.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The content of the module's file.
+struct StartRecord {
+    postgres_timeline: u32,
+    lsn: Lsn,
+    nonce: u64,
+    /// Whether ingestion has confirmed the record to the server that has written it.
+    is_confirmed: bool,
+}
+
 /// Fails if the lineage of `timeline` has other WAL in the place of the start record of `server`, which then
-/// has diverged there. A log that cannot supply that WAL is no evidence against the server.
+/// has diverged there. If the log does not supply that WAL within `timeout`, the record must be confirmed.
 pub(crate) async fn verify_start_record(
     client: &Client,
     server: &mut Server,
     timeline: TimelineId,
+    timeout: Duration,
 ) -> Result<(), PostgresError> {
     let text = match server.connection.show_setting(SETTING_NAME).await {
         Err(error) if error.is_undefined_object() => return Ok(()),
@@ -29,37 +40,48 @@ pub(crate) async fn verify_start_record(
     if text.is_empty() {
         return Ok(());
     }
-    let (number, lsn, nonce) = parse_start_record(&text)
+    let record = parse_start_record(&text)
         .ok_or_else(|| PostgresError::Protocol(format!("{SETTING_NAME} = {text:.100}")))?;
-    let compare = async {
-        let timeline = timeline.with_postgres_timeline(number);
-        let Entry::Live(spec) = look_up_timeline(client, timeline).await? else {
-            return Ok(None);
-        };
-        let catalog = client.get_catalog_client().get_catalog();
-        if lsn < catalog.get_archive_start_lsn(&spec) {
-            return Ok(None);
-        }
-        let end_lsn = client.get_reader().get_commit_lsn(timeline).await?;
-        let bytes = nonce.to_le_bytes().into_iter().enumerate().collect();
-        compare_record_data(client, &spec, lsn..end_lsn, bytes).await
-    };
-    let error = match tokio::time::timeout(READ_TIMEOUT, compare).await {
-        Ok(Ok(Some(false))) => return Err(PostgresError::Diverged(lsn)),
-        Ok(Ok(_)) => return Ok(()),
+    let (lsn, is_confirmed) = (record.lsn, record.is_confirmed);
+    let timeout = if is_confirmed { READ_TIMEOUT } else { timeout };
+    let comparison = has_other_record(client, timeline, &record);
+    let cause = match tokio::time::timeout(timeout, comparison).await {
+        Ok(Ok(true)) => return Err(PostgresError::Diverged(lsn)),
+        Ok(Ok(false)) => return Ok(()),
         Ok(Err(error)) => error.to_string(),
-        Err(_) => format!("no answer within {READ_TIMEOUT:?}"),
+        Err(_) => format!("no answer within {timeout:?}"),
     };
-    tracing::warn!(error, %lsn, "cannot compare the standby's start record at lsn");
-    Ok(())
+    is_confirmed
+        .then_some(())
+        .ok_or(PostgresError::UnverifiedStart { lsn, cause })
 }
 
-fn parse_start_record(text: &str) -> Option<(u32, Lsn, u64)> {
-    let (number, rest) = text.split_once(' ')?;
-    let (lsn, nonce) = rest.split_once(' ')?;
-    Some((
-        number.parse().ok()?,
-        Lsn(lsn.parse().ok()?),
-        nonce.parse().ok()?,
-    ))
+/// Returns false also for a `record` before the lineage, or beyond the end of its timeline.
+async fn has_other_record(
+    client: &Client,
+    timeline: TimelineId,
+    record: &StartRecord,
+) -> Result<bool, PostgresError> {
+    let timeline = timeline.with_postgres_timeline(record.postgres_timeline);
+    let spec = match look_up_timeline(client, timeline).await? {
+        Entry::Live(spec) if spec.start_lsn <= record.lsn => spec,
+        Entry::Live(_) | Entry::Unknown => return Ok(false),
+        Entry::Deleted => {
+            return Err(ClientError::from(CatalogError::DeletedTimeline(timeline)).into());
+        }
+    };
+    let end_lsn = client.get_reader().get_commit_lsn(timeline).await?;
+    let bytes = record.nonce.to_le_bytes().into_iter().enumerate().collect();
+    let is_equal = compare_record_data(client, &spec, record.lsn..end_lsn, bytes).await?;
+    Ok(is_equal == Some(false))
+}
+
+fn parse_start_record(text: &str) -> Option<StartRecord> {
+    let mut fields = text.split(' ');
+    Some(StartRecord {
+        postgres_timeline: fields.next()?.parse().ok()?,
+        lsn: Lsn(fields.next()?.parse().ok()?),
+        nonce: fields.next()?.parse().ok()?,
+        is_confirmed: fields.next() == Some("confirmed"),
+    })
 }

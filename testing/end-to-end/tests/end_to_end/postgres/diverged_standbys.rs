@@ -1,10 +1,12 @@
 //! A copy of a primary's disk that writes WAL of its own, and then follows the log.
 
 use rustix::process::{Pid, kill_process};
+use walbroker_core::Lsn;
 use walbroker_harness::postgres::{LocalPostgres, read_output};
 use walbroker_local_cluster::Signal;
 
 use super::host::*;
+use super::ingestion::hide_cluster_segment;
 use super::known_issues::assert_known_issue;
 use super::operations::*;
 use super::ownership::start_copy;
@@ -13,8 +15,11 @@ use crate::support::expect_failure;
 
 const FAILOVER_ARGUMENTS: [&str; 3] = ["failover", "shop", "--timeout=90s"];
 
+/// The read of a hidden segment lasts for the whole timeout.
+const UNREADABLE_FAILOVER_ARGUMENTS: [&str; 3] = ["failover", "shop", "--timeout=25s"];
+
 /// Stops the only process of an idle `server` that writes WAL, and returns its id.
-async fn pause_background_writer(server: &mut LocalPostgres) -> Pid {
+pub(super) async fn pause_background_writer(server: &mut LocalPostgres) -> Pid {
     let source = "FROM pg_stat_activity WHERE wait_event ILIKE 'BgWriter%'";
     let condition = format!("count(*) = 1 {source}");
     server.wait_for_condition(&condition).await.unwrap();
@@ -90,6 +95,46 @@ async fn failover_refuses_a_diverged_standby_that_has_removed_its_own_wal() {
     let copy = start_standby_without_own_wal(&mut host).await;
     let command = host.build_server_command(&copy, &FAILOVER_ARGUMENTS);
     expect_failure(command, "has diverged").await;
+}
+
+/// Makes the log unreadable at the start record of `standby`, as in a store outage or after an expiry.
+async fn hide_start_record(host: &mut Host, standby: &LocalPostgres) {
+    let record = standby.run_query("SHOW walbroker.start_record").await;
+    let lsn = Lsn(record.unwrap().split(' ').nth(1).unwrap().parse().unwrap());
+    let entry = host.wait_for_state("shop", "absent").await;
+    let timeline = entry["timeline"].as_str().unwrap().parse().unwrap();
+    let client = host.cluster.connect_client().await;
+    let spec = client.find_timeline(timeline).await.unwrap();
+    hide_cluster_segment(&mut host.cluster, &client, &spec, lsn).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_refuses_a_diverged_standby_whose_start_record_is_unreadable() {
+    let mut host = Host::start().await;
+    let copy = start_standby_without_own_wal(&mut host).await;
+    hide_start_record(&mut host, &copy).await;
+    let command = host.build_server_command(&copy, &UNREADABLE_FAILOVER_ARGUMENTS);
+    expect_failure(command, "may have diverged").await;
+    host.wait_for_state("shop", "absent").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn failover_accepts_a_confirmed_start_record_that_is_unreadable() {
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    crash_and_restart(&mut primary).await;
+    insert_rows(&primary, 1).await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    insert_rows(&primary, 1).await;
+    wait_for_rows(&mut standby, 2).await;
+    primary.stop_server(Signal::QUIT).await.unwrap();
+    hide_start_record(&mut host, &standby).await;
+    let mut command = host.build_server_command(&standby, &UNREADABLE_FAILOVER_ARGUMENTS);
+    read_output(&mut command).await.unwrap();
+    assert_eq!(count_rows(&standby).await, "2");
 }
 
 #[tokio::test]

@@ -2,11 +2,14 @@
 
 use std::fs;
 
+use rustix::process::kill_process;
 use walbroker_harness::postgres::LocalPostgres;
 use walbroker_local_cluster::Signal;
 
+use super::diverged_standbys::pause_background_writer;
 use super::fixture::get_log_node;
-use super::host::Host;
+use super::host::{Host, create_table};
+use super::operations::wait_for_rows;
 use super::promotions::count_rows;
 use crate::support::wait_until;
 
@@ -76,4 +79,30 @@ async fn first_commit_succeeds_after_a_promotion() {
         .await;
         expect_first_commit(&standby).await
     });
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn database_commits_through_hibernation_takeover_and_failover_with_default_settings() {
+    let mut host = Host::start().await;
+    restore_default_timeout(&host.template);
+    let mut primary = host.start_server("shop").await;
+    host.run_init(&primary, "shop").await;
+    let writer = host.find_writer("shop").await;
+    create_table(&primary).await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    // Its next record would postpone the hibernation.
+    let writer_pid = pause_background_writer(&mut primary).await;
+    wait_for_hibernation(&host).await;
+    kill_process(writer_pid, Signal::CONT).unwrap();
+    host.cluster.get_node_mut(writer).kill_process().unwrap();
+    expect_first_commit(&primary).await;
+
+    host.start_standby(&mut standby, "shop").await;
+    wait_for_rows(&mut standby, 1).await;
+    drop(primary);
+    host.run_failover(&standby, "shop").await;
+    host.wait_for_state("shop", "streaming").await;
+    expect_first_commit(&standby).await;
+    assert_eq!(count_rows(&standby).await, "2");
 }

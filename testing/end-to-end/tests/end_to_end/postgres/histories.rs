@@ -16,6 +16,7 @@ pub(super) async fn rewind_first_primary(
     init_role: &str,
     wal_method: &str,
     failover_count: usize,
+    has_module: bool,
 ) -> anyhow::Result<String> {
     let mut fixture = Fixture::start_without_module().await;
     let mut server = fixture.create_backup("recovery.signal").await;
@@ -27,6 +28,10 @@ pub(super) async fn rewind_first_primary(
     complete_recovery(&mut server).await;
     let sql = format!("CREATE ROLE replicator LOGIN REPLICATION PASSWORD '{PASSWORD}'");
     server.run_query(&sql).await.unwrap();
+    if has_module {
+        server.load_module().unwrap();
+        restart_with_settings(&mut server, "").await;
+    }
     enable_synchronous_ingest(&mut server).await;
     let flags = ["--independent", "--pg-user", init_role];
     let timeline = fixture.run_init(&server, &flags).await;
@@ -67,13 +72,25 @@ pub(super) async fn rewind_first_primary(
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn history_keeps_the_timelines_before_the_lineage() {
-    rewind_first_primary("postgres", "stream", 2).await.unwrap();
+    rewind_first_primary("postgres", "stream", 2, false)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn rewind_succeeds_after_a_backup_without_wal() {
-    rewind_first_primary("postgres", "none", 2).await.unwrap();
+    rewind_first_primary("postgres", "none", 2, false)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn module_saves_the_history_that_init_may_not_write() {
+    rewind_first_primary("replicator", "none", 2, true)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Expected failures: each test passes only while its known issue shows.
 
 use walbroker_core::Lsn;
+use walbroker_harness::postgres::{PASSWORD, read_output};
 use walbroker_local_cluster::ChildProcess;
 
 use super::fixture::*;
@@ -52,8 +53,8 @@ async fn known_issue_new_ingest_needs_the_store_after_a_crash_of_the_primary() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn known_issue_rewind_fails_after_a_backup_without_the_history_file() {
-    let result = rewind_first_primary("replicator", "none", 1).await;
+async fn known_issue_rewind_lacks_the_history_file_without_the_module() {
+    let result = rewind_first_primary("replicator", "none", 1, false).await;
     let shows = result
         .as_ref()
         .is_err_and(|error| error.to_string().contains("could not find common ancestor"));
@@ -95,21 +96,21 @@ async fn known_issue_former_primary_keeps_its_slot_without_the_module() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn known_issue_restarted_primary_shows_an_unconfirmed_role() {
+async fn known_issue_restarted_primary_accepts_a_login_of_an_unconfirmed_role() {
     let mut fixture = Fixture::start().await;
     fixture.ingest.kill_process().unwrap();
     let primary = &mut fixture.primary;
     let mut command = primary.build_command("psql");
-    command.arg("--command=CREATE ROLE unconfirmed");
+    command.arg(format!(
+        "--command=CREATE ROLE unconfirmed LOGIN PASSWORD '{PASSWORD}'"
+    ));
     let log_path = fixture.cluster.get_directory().join("psql.log");
     let _client = ChildProcess::spawn(command, &log_path).unwrap();
     let condition = "count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
     primary.wait_for_condition(condition).await.unwrap();
     crash_and_restart(primary).await;
-    let sql = "SELECT count(*) FROM pg_roles WHERE rolname = 'unconfirmed'";
-    let result = primary.run_query(sql).await;
-    assert!(
-        result.as_ref().is_ok_and(|count| count == "1"),
-        "known issue no longer shows: the query returns {result:?}; remove it from docs/known-issues.md and invert this test"
-    );
+    let mut command = primary.build_command("psql");
+    command.args(["user=unconfirmed dbname=postgres", "--command=SELECT"]);
+    let result = read_output(&mut command).await;
+    assert_known_issue(result.is_ok(), result);
 }

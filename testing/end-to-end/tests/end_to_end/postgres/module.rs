@@ -11,6 +11,7 @@ use walbroker_local_cluster::Signal;
 
 use super::fixture::*;
 use super::host::Host;
+use super::known_issues::assert_known_issue;
 use super::operations::*;
 use super::promotions::{count_rows, recover_rows};
 use crate::support::{TIMEOUT, expect_failure, wait_until};
@@ -432,21 +433,51 @@ async fn synchronous_commit_in_single_user_mode_does_not_wait() {
     assert_eq!(count_rows(&fixture.primary).await, "2");
 }
 
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn known_issue_demoted_primary_refuses_reads_until_a_failover() {
-    let mut fixture = Fixture::start().await;
-    fixture.insert_rows(1).await;
+/// Stops the primary with `signal`, starts it as a standby, and returns its row count.
+async fn count_rows_as_standby(fixture: &mut Fixture, signal: Signal) -> anyhow::Result<String> {
     let command = fixture.format_shell_command("restore-wal", "%f %p --timeout 90s");
     let primary = &mut fixture.primary;
+    primary.stop_server(signal).await.unwrap();
     primary.write_file("primary/standby.signal", b"").unwrap();
     let settings = format!("restore_command = {command}\nwalbroker.first_stream_timeout = 1");
-    restart_with_settings(primary, &settings).await;
-    let result = primary.run_query("SELECT count(*) FROM transfers").await;
-    assert!(
-        (result.as_ref()).is_err_and(|error| error.to_string().contains("cannot read")),
-        "known issue no longer shows: the query returns {result:?}; remove it from docs/known-issues.md and invert this test"
-    );
+    primary.append_settings(&settings).unwrap();
+    primary.start_server().await.unwrap();
+    primary.run_query("SELECT count(*) FROM transfers").await
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn demoted_primary_reads_only_if_walbroker_has_confirmed_its_shutdown() {
+    let mut fixture = Fixture::start().await;
+    fixture.insert_rows(1).await;
+    for _ in 0..2 {
+        let result = count_rows_as_standby(&mut fixture, Signal::INT).await;
+        assert_eq!(result.unwrap(), "1");
+    }
+
+    // Its next shutdown ends the wait of a commit that no quorum has.
+    let primary = &mut fixture.primary;
+    primary.stop_server(Signal::INT).await.unwrap();
+    std::fs::remove_file(primary.data_directory.join("standby.signal")).unwrap();
+    (primary.append_settings("walbroker.first_stream_timeout = '1h'")).unwrap();
+    primary.start_server().await.unwrap();
+    fixture.insert_rows(1).await;
+    fixture.ingest.kill_process().unwrap();
+    let _client = spawn_client(&fixture.primary, &[INSERT]);
+    wait_for_waiting_commits(&mut fixture.primary, 1).await;
+    let result = count_rows_as_standby(&mut fixture, Signal::INT).await;
+    assert!(result.unwrap_err().to_string().contains("cannot read"));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_crashed_primary_refuses_reads_as_a_standby_until_a_failover() {
+    let mut fixture = Fixture::start().await;
+    fixture.insert_rows(1).await;
+    let result = count_rows_as_standby(&mut fixture, Signal::QUIT).await;
+    let is_refused =
+        (result.as_ref()).is_err_and(|error| error.to_string().contains("cannot read"));
+    assert_known_issue(is_refused, result);
 }
 
 #[tokio::test]
@@ -585,9 +616,21 @@ async fn restarted_primary_shows_no_transaction_until_a_quorum_has_it() {
             "SELECT relname FROM pg_class",
             "TABLE pg_prepared_xacts",
             "SELECT pg_xact_status('3')",
+            "SELECT to_regclass('transfers')",
+            "CREATE TABLE IF NOT EXISTS transfers ()",
+            "DROP TABLE IF EXISTS absent",
+            "COMMIT PREPARED 'absent'",
+            "SELECT rolname FROM pg_roles",
+            "SELECT datname FROM pg_database",
+            "SELECT datname FROM pg_stat_database",
+            "SELECT d.datname FROM pg_stat_activity, pg_database d",
+            "SELECT rolname FROM pg_stat_activity, pg_roles",
         ] {
             expect_client_error(spawn_client(primary, &[sql]), "cannot read").await;
         }
+        let sql =
+            "SELECT FROM pg_stat_activity, pg_stat_replication, pg_replication_slots, pg_settings";
+        primary.run_query(sql).await.unwrap();
         reload_settings(primary, "walbroker.first_stream_timeout = '1h'").await;
         commit_through_temporary_ingest(&fixture, &fixture.primary).await;
     }

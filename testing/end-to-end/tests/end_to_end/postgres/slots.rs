@@ -280,3 +280,25 @@ async fn invalidated_slot_is_replaced_beside_an_invalidated_replacement() {
     let expected = format!("walbroker_{timeline}");
     assert_eq!(list_slots(&fixture.primary).await, expected);
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_drops_the_slot_of_a_killed_failover_once_it_follows_a_successor() {
+    let mut fixture = Fixture::start().await;
+    let mut first = fixture.start_standby("first", "").await;
+    let second = fixture.start_standby("second", "").await;
+    fixture.destroy_primary().await;
+    // This is the state after a kill of `failover` between its seal and its promotion.
+    let slot = format!("walbroker_failover_{}", fixture.spec.id);
+    let sql = format!("SELECT pg_create_physical_replication_slot('{slot}', true)");
+    first.run_query(&sql).await.unwrap();
+    fixture.fence_timeline().await;
+
+    assert_eq!(list_slots(&first).await, slot);
+    let timeline = fixture.run_failover(&second).await;
+    fixture.attach_primary(second, &timeline).await;
+    fixture.insert_rows(1).await;
+    wait_for_rows(&mut first, 1).await;
+    let condition = "count(*) = 0 FROM pg_replication_slots";
+    first.wait_for_condition(condition).await.unwrap();
+}
