@@ -3,7 +3,7 @@
 use walbroker_catalog::{CatalogError, Hold, TimelineSpec};
 use walbroker_client::ClientError;
 use walbroker_core::{CatalogVersion, Lsn, TimelineId};
-use walbroker_postgres::BACKUP_HOLD_PREFIX;
+use walbroker_postgres::is_backup_hold;
 use walbroker_proto::gateway::{Failure, Reason};
 use walbroker_proto::v1::{self, HoldRequest};
 
@@ -87,7 +87,7 @@ impl Service {
     ) -> Result<(TimelineSpec, Hold), Failure> {
         let spec = self.find_timeline(caller, &request.timeline).await?;
         let hold = Hold::from(request.hold.unwrap_or_default());
-        if spec.is_postgres() && hold.name.starts_with(BACKUP_HOLD_PREFIX) {
+        if spec.is_postgres() && is_backup_hold(&hold.name) {
             Access::RecordBackup.authorize_identity(caller.identity)?;
         }
         // A call that only learns the version commits nothing, so it does not count.

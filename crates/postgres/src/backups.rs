@@ -15,12 +15,15 @@ use crate::lineage::Lineage;
 use crate::names::{parse_lsn, parse_timeline_number};
 use crate::ownership::RecordedTimelines;
 use crate::promotion::has_seal_promise;
-use crate::records::{ControlCheckpoint, find_backup_end};
+use crate::records::{ControlCheckpoint, find_backup_end, parse_recovery_point};
 use crate::restore::{check_data_directory, read_optional_file};
 use crate::socket::read_text;
 
 /// Precedes a backup's label in the name of its hold.
-pub const BACKUP_HOLD_PREFIX: &str = "backup-";
+pub(crate) const BACKUP_HOLD_PREFIX: &str = "backup-";
+
+/// A standby writes no record at the end of its backup, so a second hold has that LSN.
+const END_HOLD_PREFIX: &str = "end-of-";
 
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -46,6 +49,11 @@ struct WalRange {
     end_lsn: String,
 }
 
+/// Returns whether a hold of a PostgreSQL timeline with this `name` belongs to a recorded backup.
+pub fn is_backup_hold(name: &str) -> bool {
+    name.starts_with(BACKUP_HOLD_PREFIX) || name.starts_with(END_HOLD_PREFIX)
+}
+
 /// Returns the recorded backups that start on `timeline`, each named by its label.
 pub(crate) fn list_backups(catalog: &Catalog, timeline: TimelineId) -> Vec<Hold> {
     let remove_prefix = |hold: Hold| {
@@ -65,6 +73,9 @@ pub async fn record_backup(
     directory: &Path,
     timeout: Duration,
 ) -> Result<Hold, PostgresError> {
+    if !directory.is_dir() {
+        return Err(PostgresError::NoBackupDirectory(directory.to_owned()));
+    }
     check_data_directory(directory, timeline)?;
     let path = directory.join("backup_label");
     let content = read_text(&path)?;
@@ -93,14 +104,25 @@ pub async fn record_backup(
     }
     find_shared_end(&lineage, spec.id, start_lsn)?;
     let is_from_primary = content.lines().any(|line| line == "BACKUP FROM: primary");
-    // A standby writes no record at the end of a backup.
-    let record_end = is_from_primary.then_some((number, BackupEnd::Record(start_lsn)));
-    if let Some((number, end)) = read_manifest_end(directory)?.or(record_end) {
-        let end_timeline = timeline.with_postgres_timeline(number);
+    let path = directory.join("global/pg_control");
+    let control_file = read_optional_file(&path)?;
+    let end = match read_manifest_end(directory)? {
+        None if is_from_primary => Some((number, BackupEnd::Record(start_lsn))),
+        None => (control_file.as_deref().and_then(parse_recovery_point))
+            .map(|(number, lsn)| (number, BackupEnd::Lsn(lsn))),
+        end => end,
+    };
+    let end = end.map(|(number, end)| (timeline.with_postgres_timeline(number), end));
+    if let Some((end_timeline, end)) = end {
         wait_for_backup_end(client, &lineage, end_timeline, end, timeout).await?;
     }
-    if RecordedTimelines::read_from(directory)?.is_empty() {
-        verify_checkpoint(client, timeline, directory, is_from_primary, timeout).await?;
+    if let Some(content) = control_file {
+        let cause = io::ErrorKind::UnexpectedEof.into();
+        let checkpoint =
+            ControlCheckpoint::parse(&content).ok_or(PostgresError::ReadFile { path, cause })?;
+        verify_checkpoint(client, timeline, &checkpoint, is_from_primary, timeout).await?;
+    } else if RecordedTimelines::read_from(directory)?.is_empty() {
+        return Err(PostgresError::UnidentifiedBackup(directory.to_owned()));
     }
     let hold = client.create_hold(spec.id, &name, lsn).await?;
     require_same_start(spec.id, &hold)?;
@@ -109,24 +131,22 @@ pub async fn record_backup(
         client.release_hold(spec.id, &hold).await?;
         return Err(PostgresError::ExpiredSuccessor(successor));
     }
+    if let Some((end_timeline, BackupEnd::Lsn(end_lsn))) = end.filter(|_| !is_from_primary) {
+        let name = format!("{END_HOLD_PREFIX}{label}");
+        client.create_hold(end_timeline, &name, end_lsn).await?;
+    }
     Ok(hold)
 }
 
-/// Fails unless the lineage of `timeline` has the last checkpoint of the backup in `directory`. Its LSN,
-/// transaction ids and time tell the copies of a template apart, if the backup does not name its database.
+/// Fails unless the lineage of `timeline` has the last `checkpoint` of a backup. Its LSN, transaction ids
+/// and time tell apart the copies of a template, and those of a primary's disk.
 async fn verify_checkpoint(
     client: &Client,
     timeline: TimelineId,
-    directory: &Path,
+    checkpoint: &ControlCheckpoint,
     is_from_primary: bool,
     timeout: Duration,
 ) -> Result<(), PostgresError> {
-    let path = directory.join("global/pg_control");
-    let content = read_optional_file(&path)?;
-    let content = content.ok_or_else(|| PostgresError::UnidentifiedBackup(directory.to_owned()))?;
-    let cause = io::ErrorKind::UnexpectedEof.into();
-    let checkpoint =
-        ControlCheckpoint::parse(&content).ok_or(PostgresError::ReadFile { path, cause })?;
     let timeline = timeline.with_postgres_timeline(checkpoint.postgres_timeline);
     let (spec, lsn) = (client.find_timeline(timeline).await?, checkpoint.lsn);
     // The hold fails with a more precise error.
@@ -219,7 +239,7 @@ async fn wait_for_backup_end(
 }
 
 /// Fails if a recorded backup starts below `switch_lsn` in the history of `timeline`, and ends above it.
-/// Its hold does not show the end, so a listing would take it for recoverable.
+/// Its first hold does not show the end, so a listing would take it for recoverable.
 pub(crate) async fn require_no_interrupted_backup(
     client: &Client,
     timeline: TimelineId,
@@ -231,7 +251,14 @@ pub(crate) async fn require_no_interrupted_backup(
     for (spec, shared_lsn) in lineage.iter_shared_ends(timeline) {
         let is_cut = switch_lsn < shared_lsn;
         for backup in list_backups(&catalog, spec.id) {
-            if is_cut && backup.lsn < switch_lsn {
+            let name = format!("{END_HOLD_PREFIX}{}", backup.name);
+            let end_hold = (catalog.iter_lineage(spec.id))
+                .find_map(|relative| catalog.require_hold(relative.id, &name).ok());
+            if let Some(end_hold) = end_hold {
+                if backup.lsn < switch_lsn.min(shared_lsn) && end_hold.lsn > switch_lsn {
+                    return Err(PostgresError::InterruptedBackup(backup.name));
+                }
+            } else if is_cut && backup.lsn < switch_lsn {
                 let commit_lsn = client.get_reader().get_commit_lsn(spec.id).await?;
                 let start_range = backup.lsn..backup.lsn + spec.segment_size.to_bytes();
                 let end = find_backup_end(client, &spec, start_range, backup.lsn..commit_lsn);
@@ -268,11 +295,16 @@ pub async fn release_backup(
     timeline: TimelineId,
     label: &str,
 ) -> Result<(), PostgresError> {
-    let (mut lineage, name) = (Lineage::default(), format!("{BACKUP_HOLD_PREFIX}{label}"));
+    let mut lineage = Lineage::default();
     lineage.load_relatives(client, timeline).await?;
     let catalog = client.get_catalog_client().get_catalog();
-    let find_hold = |id| Some((id, catalog.require_hold(id, &name).ok()?));
-    let holds = Vec::from_iter(lineage.iter_specs().filter_map(|spec| find_hold(spec.id)));
+    let mut holds = Vec::new();
+    // In this order, an interruption leaves no listed backup without its end.
+    for prefix in [BACKUP_HOLD_PREFIX, END_HOLD_PREFIX] {
+        let name = format!("{prefix}{label}");
+        let find_hold = |id| Some((id, catalog.require_hold(id, &name).ok()?));
+        holds.extend(lineage.iter_specs().filter_map(|spec| find_hold(spec.id)));
+    }
     if holds.is_empty() {
         return Err(PostgresError::UnknownBackup {
             timeline,

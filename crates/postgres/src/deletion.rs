@@ -9,9 +9,10 @@ use walbroker_core::TimelineId;
 use walbroker_core::protocol::{IngestionState, IngestionStatus};
 use walbroker_core::timeouts::INGESTION_REPORT_LIFETIME;
 
+use crate::PostgresError;
+use crate::backups::BACKUP_HOLD_PREFIX;
 use crate::lineage::Lineage;
 use crate::reports::IngestionReporter;
-use crate::{BACKUP_HOLD_PREFIX, PostgresError};
 
 /// The replicas keep the last report of a stream that has ended, as just after `postgres remove`.
 const STREAM_END_TIMEOUT: Duration = INGESTION_REPORT_LIFETIME.saturating_mul(3);

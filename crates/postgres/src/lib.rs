@@ -46,7 +46,7 @@ mod standby;
 mod start_record;
 mod unconfirmed_denial;
 
-pub use backups::{BACKUP_HOLD_PREFIX, record_backup, release_backup};
+pub use backups::{is_backup_hold, record_backup, release_backup};
 pub use databases::{DEFAULT_POOL, DatabaseReference, detach_database, find_pool};
 pub use deletion::{require_predecessor, require_unused};
 pub use error::PostgresError;

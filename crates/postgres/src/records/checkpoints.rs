@@ -12,6 +12,9 @@ use crate::PostgresError;
 /// The offset of `checkPoint` in `pg_control`. `checkPointCopy` follows it.
 const CONTROL_CHECKPOINT_OFFSET: usize = 32;
 
+/// The offset of `minRecoveryPoint` in `pg_control`, in versions 15 to 18. Its timeline follows it.
+const RECOVERY_POINT_OFFSET: usize = 136;
+
 /// A record's short data, such as a `CheckPoint`, follows its header, and the id and length of that data.
 const RECORD_DATA_OFFSET: u64 = RECORD_HEADER_BYTES + 2;
 
@@ -59,6 +62,13 @@ impl ControlCheckpoint {
             .collect();
         compare_record_data(client, spec, self.lsn..end_lsn, bytes).await
     }
+}
+
+/// Returns the PostgreSQL timeline and the LSN of `minRecoveryPoint`, at which the backup of a standby ends.
+pub(crate) fn parse_recovery_point(control_file: &[u8]) -> Option<(u32, Lsn)> {
+    let (lsn, remainder) = (control_file.get(RECOVERY_POINT_OFFSET..)?).split_first_chunk()?;
+    let number = u32::from_ne_bytes(*remainder.first_chunk()?);
+    (number != 0).then_some((number, Lsn(u64::from_ne_bytes(*lsn))))
 }
 
 /// Returns whether the data of the record at the start of `range` has `bytes` at their offsets, or `None` if

@@ -15,7 +15,7 @@ use walbroker_core::{Lsn, SegmentSize};
 
 pub(crate) use self::backup_end::find_backup_end;
 pub(crate) use self::boundaries::RecordScanner;
-pub(crate) use self::checkpoints::{ControlCheckpoint, compare_record_data};
+pub(crate) use self::checkpoints::{ControlCheckpoint, compare_record_data, parse_recovery_point};
 pub(crate) use self::segments::{
     build_segment_header, find_divergence, has_broken_link, has_continuation_flag,
     has_page_address, has_valid_record,

@@ -12,6 +12,7 @@ use walbroker_proto::Identity;
 use super::fixture::complete_recovery;
 use super::host::*;
 use super::operations::wait_for_rows;
+use super::ownership::start_copy;
 use crate::support::{expect_failure, expect_success, wait_until};
 
 fn build_recording(host: &Host, label: &str, backup: &LocalPostgres) -> Command {
@@ -271,4 +272,62 @@ async fn unmarked_backup_of_a_standby_is_recorded_after_a_later_checkpoint() {
     content[64] = content[64].wrapping_add(1);
     fs::write(path, content).unwrap();
     expect_success(build_recording(&host, "monday", &backup), b"").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn backup_of_a_copy_of_the_primary_is_refused() {
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    primary.stop_server(Signal::INT).await.unwrap();
+    let copy = start_copy(&mut host, &primary, "copy").await;
+    let backup = host.create_backup(&copy, "backup").await;
+    // The log then reaches beyond the end of that backup.
+    primary.start_server().await.unwrap();
+    insert_rows(&primary, 100_000).await;
+    let command = build_recording(&host, "monday", &backup);
+    expect_failure(command, "lacks the backup's checkpoint").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn branch_is_refused_before_the_end_of_a_backup_of_a_standby() {
+    let mut host = Host::start().await;
+    let mut primary = host.create_database("shop").await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    insert_rows(&primary, 1).await;
+    wait_for_rows(&mut standby, 1).await;
+    let mut replacement = record_new_backup(&mut host, &standby, "monday").await;
+    let statement = "SELECT FROM pg_create_restore_point('target')";
+    primary.run_query(statement).await.unwrap();
+    insert_rows(&primary, 1).await;
+    wait_for_rows(&mut standby, 2).await;
+    // Both backups start at the standby's only restart point.
+    record_new_backup(&mut host, &standby, "tuesday").await;
+    let backup = host.create_backup(&standby, "without-manifest").await;
+    fs::remove_file(backup.data_directory.join("backup_manifest")).unwrap();
+    expect_success(build_recording(&host, "wednesday", &backup), b"").await;
+    (host.cluster.run_command(&["postgres", "fence", "shop"])).await;
+    primary.stop_server(Signal::QUIT).await.unwrap();
+
+    let settings =
+        "recovery_target_name = 'target'\nrecovery_target_action = promote\nwal_keep_size = 64MB";
+    replacement.append_settings(settings).unwrap();
+    complete_recovery(&mut replacement).await;
+    let build_init =
+        || host.build_server_command(&replacement, &["init", "--name=shop", "--branch"]);
+    let timeline = host.wait_for_state("shop", "sealed").await["timeline"].take();
+    for label in ["tuesday", "wednesday"] {
+        expect_failure(build_init(), &format!("backup {label} was in progress")).await;
+        let release = ["postgres", "release-backup", "shop", label];
+        host.cluster.run_command(&release).await;
+    }
+    expect_success(build_init(), b"").await;
+    assert_eq!(list_labels(&host).await, json!([["monday"], []]));
+    let client = host.cluster.connect_client().await;
+    let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
+    let holds = catalog.list_holds(timeline.as_str().unwrap().parse().unwrap());
+    let names = Vec::from_iter(holds.iter().map(|hold| &hold.name));
+    assert_eq!(names, ["backup-monday", "end-of-monday"]);
 }
