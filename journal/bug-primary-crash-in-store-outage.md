@@ -24,3 +24,7 @@ their untrimmed WAL are equal, so only the store tells them apart. A fix needs t
 
 **Attempt.** Skipping every chunk that is unreadable for 0.5 s let that `ingest` stream. It was undone, because it would also accept the snapshot
 above, and append its WAL to a log with other rows. That follows from the argument: no test has a copy that differs only in trimmed WAL.
+
+**Second attempt, by argument.** The module could report where its last confirmed run has ended, and ingestion could trust the WAL below that. But a confirmed primary can write beyond the log's end and crash,
+a copy can continue the log, and the first can return. Its run was confirmed, and the record that refutes it is the copy's start record, in the trimmed WAL. The same holds after
+[a clean restart](bug-clean-restart-needs-store.md) with a new gateway.

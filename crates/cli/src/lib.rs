@@ -16,7 +16,7 @@ use std::process::ExitCode;
 use walbroker_catalog::registration::AdmissionError;
 use walbroker_service::{SettingsError, load_settings};
 
-use crate::commands::find_restore_exit_code;
+use crate::commands::{find_restore_exit_code, is_restore_answer};
 
 /// A replicated write-ahead log service with a soft-state progress broker
 #[derive(clap::Parser)]
@@ -51,7 +51,12 @@ pub fn run_main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            let prefix = if is_restore_answer(&error) {
+                ""
+            } else {
+                "error: "
+            };
+            eprintln!("{prefix}{error:#}");
             if (error.downcast_ref()).is_some_and(AdmissionError::is_id_conflict) {
                 return ExitCode::from(ID_CONFLICT_EXIT_CODE);
             }

@@ -198,9 +198,13 @@ impl LogNode {
         role: SessionRole,
         timeline: TimelineId,
     ) {
-        if let Some((spec, status)) = self.find_ingestion_status(timeline)
+        if let Some((spec, mut status)) = self.find_ingestion_status(timeline)
             && is_visible(&spec, role)
         {
+            // An error names the gateway's files and addresses.
+            if let SessionRole::Client { tenant: Some(_) } = role {
+                (status.report).take_if(|report| report.condition.get_error().is_some());
+            }
             let body = ReplyBody::Ingestion(Box::new(status));
             let response = Response::Reply { timeline, body };
             self.context.sessions.send_response(session, response);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use walbroker_catalog::{Catalog, DatabaseSpec, Hold, TimelineSpec};
 use walbroker_client::{Client, ClientError};
-use walbroker_core::protocol::{IngestionCondition, IngestionState, IngestionStatus};
+use walbroker_core::protocol::{IngestionCondition, IngestionState, IngestionStatus, SessionRole};
 use walbroker_core::{Lsn, NodeId, TenantId};
 
 use crate::backups::list_backups;
@@ -51,6 +51,12 @@ pub async fn list_databases(
         databases.push(require_database(client, name).await?);
     }
     let current_timelines = Vec::from_iter(databases.iter().map(|database| database.timeline));
+    let identity = client.get_transport().get_own_identity();
+    if let Some(&timeline) = current_timelines.first()
+        && (identity.authorize_role(SessionRole::Client { tenant: None })).is_err()
+    {
+        return Err(ClientError::PermissionDenied { timeline, identity });
+    }
     // Each round looks up one more ancestor of every database, and the timelines that its link skips.
     let (mut timelines, mut skipped_timelines) = (current_timelines.clone(), Vec::new());
     while !timelines.is_empty() {

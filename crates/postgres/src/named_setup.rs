@@ -1,5 +1,8 @@
 //! `postgres init --name`, which makes a server the primary of a named database, however often it runs.
 
+use std::time::Duration;
+
+use tokio::time::timeout;
 use walbroker_catalog::{CatalogError, DatabaseSpec, TimelineSpec, check_database_name};
 use walbroker_client::{Client, ClientError};
 use walbroker_core::{CatalogVersion, FormatLevel};
@@ -14,8 +17,14 @@ use crate::setup::{connect_to_primary, prepare_timeline};
 use crate::slots::SlotManager;
 use crate::{DatabaseReference, PostgresError, PrimarySettings, TimelineSettings};
 
+/// How long the commit of an unchanged entry may take. Starting a database must not need the store.
+const UNCHANGED_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Creates the database `name`, links its promoted server, or verifies that `primary` continues its
 /// WAL. The gateways of `pool` then ingest from that server. It fails if the entry was set after `base_version`.
+///
+/// It also returns whether it has committed the entry, which is optional for an unchanged one. Only that
+/// stops a delayed removal.
 pub async fn initialize_database(
     client: &Client,
     primary: &PrimarySettings,
@@ -23,7 +32,7 @@ pub async fn initialize_database(
     name: &str,
     pool: Option<&str>,
     mut base_version: Option<CatalogVersion>,
-) -> Result<TimelineSpec, PostgresError> {
+) -> Result<(TimelineSpec, bool), PostgresError> {
     check_database_name("database", name).map_err(ClientError::from)?;
     pool.map_or(Ok(()), |pool| check_database_name("pool", pool))
         .map_err(ClientError::from)?;
@@ -67,12 +76,14 @@ pub async fn initialize_database(
         timeline: spec.id,
         server: pool.map(|pool| primary.to_database_server(pool.to_owned())),
     };
-    // Only a commit stops a delayed removal. Without one, waking a database needs no store.
     let catalog = client.get_catalog_client().get_catalog();
-    if base_version.is_some() || catalog.get_database(name) != Some(&database) {
-        put_database(client, database, base_version).await?;
-    }
-    Ok(spec)
+    let is_unchanged = base_version.is_none() && catalog.get_database(name) == Some(&database);
+    let commit = put_database(client, database, base_version);
+    let is_committed = match is_unchanged {
+        true => matches!(timeout(UNCHANGED_COMMIT_TIMEOUT, commit).await, Ok(Ok(()))),
+        false => commit.await.map(|()| true)?,
+    };
+    Ok((spec, is_committed))
 }
 
 /// Accepts the primary of `spec`, or a server that was promoted from its lineage.
@@ -87,16 +98,17 @@ async fn continue_lineage(
     let catalog = client.get_catalog_client().get_catalog();
     let database = catalog.find_database(spec.id);
     let existing_name = database.map_or(name, |database| &database.name);
-    if existing_name != name
-        || spec.tenant != settings.tenant
-        || spec.id.high != server.source.system_id
-    {
+    if existing_name != name || spec.id.high != server.source.system_id {
         let (name, timeline, tenant) = (existing_name.to_owned(), spec.id, spec.tenant);
         return Err(PostgresError::OtherDatabase {
             name,
             timeline,
             tenant,
         });
+    }
+    if spec.tenant != settings.tenant {
+        let (name, tenant) = (name.to_owned(), spec.tenant);
+        return Err(PostgresError::OtherTenant { name, tenant });
     }
     let mut successor = Successor {
         client,

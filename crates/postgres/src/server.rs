@@ -214,9 +214,12 @@ impl Server {
         let start_lsn = client.find_timeline(timeline).await?.start_lsn;
         let mut lsn = self.segment_size.round_down(range.start).max(start_lsn);
         if let Some(unit_bytes) = self.comparison_unit_bytes {
-            lsn = lsn.max(Lsn(
-                (range.start.0 / unit_bytes).saturating_sub(1) * unit_bytes
-            ));
+            let unit_lsn = Lsn((range.start.0 / unit_bytes).saturating_sub(1) * unit_bytes);
+            // A digest covers only a whole chunk, which the log may have trimmed.
+            let chunk_lsn = Lsn(unit_lsn.0 - unit_lsn.0 % CHUNK_BYTES);
+            let chunk = chunk_lsn..chunk_lsn + CHUNK_BYTES;
+            let has_digest = chunk.end <= range.end && digests.find_digest(chunk).is_some();
+            lsn = lsn.max(if has_digest { chunk_lsn } else { unit_lsn });
         }
         loop {
             let stream_lsn = lsn;

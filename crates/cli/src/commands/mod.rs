@@ -36,7 +36,7 @@ use walbroker_log_node::{LogNodeSettings, run_log_node};
 use walbroker_page_server::{PageServerSettings, run_page_server};
 use walbroker_proto::Identity;
 
-pub(crate) use self::postgres::find_restore_exit_code;
+pub(crate) use self::postgres::{find_restore_exit_code, is_restore_answer};
 use crate::allocator::limit_resident_size;
 use crate::runtime::{run_client, run_node};
 

@@ -13,7 +13,8 @@ use walbroker_client::{Client, ClientSettings};
 use walbroker_core::TimelineId;
 use walbroker_postgres::{
     DatabaseReference, PostgresError, PrefetchDirectory, PrimarySettings, TimelineSettings,
-    WalFile, format_lsn, read_wal_file, require_confirmed_denial, require_no_streaming,
+    WalFile, format_lsn, initialize_database, read_wal_file, require_confirmed_denial,
+    require_no_streaming,
 };
 use walbroker_service::{LogFormat, initialize_logging, listen_for_shutdown};
 
@@ -169,6 +170,11 @@ fn is_restore_command() -> bool {
     has_output_path || (has_argument("restore-wal") && !asks_for_help)
 }
 
+/// Returns whether `error` is an answer that every successful recovery gets.
+pub(crate) fn is_restore_answer(error: &anyhow::Error) -> bool {
+    error.is::<MissingFile>() || error.is::<UnarchivedFile>()
+}
+
 /// Returns the exit code for `error` if this process is a `restore_command`.
 pub(crate) fn find_restore_exit_code(error: &anyhow::Error) -> Option<ExitCode> {
     if error.is::<UnarchivedFile>() {
@@ -215,8 +221,15 @@ async fn create_timeline(arguments: InitArguments) -> anyhow::Result<()> {
                 pool => pool,
             };
             let pool = pool.as_deref();
-            walbroker_postgres::initialize_database(&client, &primary, &timeline, name, pool, None)
-                .await?
+            let (spec, is_committed) =
+                initialize_database(&client, &primary, &timeline, name, pool, None).await?;
+            if !is_committed {
+                eprintln!(
+                    "warning: the entry of {name} is unchanged, but the catalog has not confirmed it, \
+                     so a `postgres remove` that has timed out can still take effect"
+                );
+            }
+            spec
         }
         None => walbroker_postgres::create_timeline(&client, &primary, &timeline).await?,
     };

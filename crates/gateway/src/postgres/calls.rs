@@ -102,7 +102,7 @@ impl Databases for DatabaseService {
             independent: request.independent,
         };
         let primary = postgres.build_primary(&request.name, server);
-        let spec = initialize_database(
+        let initialization = initialize_database(
             &client,
             &primary,
             &settings,
@@ -110,7 +110,8 @@ impl Databases for DatabaseService {
             Some(&postgres.pg_pool),
             request.base_version.map(CatalogVersion),
         );
-        let timeline = spec.await.map_err(convert_error)?.id.to_string();
+        let (spec, _) = initialization.await.map_err(convert_error)?;
+        let timeline = spec.id.to_string();
         Ok(Response::new(AddDatabaseResponse { timeline }))
     }
 

@@ -107,6 +107,24 @@ fn absence_is_listed_after_an_inspection_between_the_expiry_of_a_report_and_the_
 }
 
 #[test]
+fn tenant_gets_the_state_without_the_error() {
+    let mut cluster = Cluster::start();
+    let timeline = create_postgres_timeline(&mut cluster);
+    let reporter = cluster.open_client(NODES[0]);
+    let condition = IngestionCondition::Failed("cannot read /etc/passwords/shop".into());
+    send_report(&mut cluster, reporter, timeline, condition);
+    for tenant in [None, Some(TenantId(0))] {
+        let session = cluster.open_session(NODES[0], SessionRole::Client { tenant });
+        cluster.send_timeline_request(session, timeline, RequestBody::GetIngestion);
+        let ReplyBody::Ingestion(status) = cluster.take_replies(session).remove(0) else {
+            panic!("expected the status");
+        };
+        assert_eq!(status.state, IngestionState::Absent);
+        assert_eq!(status.report.is_some(), tenant.is_none());
+    }
+}
+
+#[test]
 fn only_the_streaming_session_ends_its_report_and_no_tenant_starts_one() {
     let mut cluster = Cluster::start();
     let timeline = create_postgres_timeline(&mut cluster);

@@ -4,20 +4,25 @@ use std::fs;
 
 use futures::TryStreamExt;
 use tonic::Code;
-use walbroker_client::Transport;
-use walbroker_core::{NodeId, TenantId};
-use walbroker_harness::postgres::{PASSWORD, read_output};
+use walbroker_client::{ClientError, Transport};
+use walbroker_core::{CatalogVersion, Lsn, NodeId, TenantId};
+use walbroker_harness::postgres::{LocalPostgres, PASSWORD, read_output};
+use walbroker_harness::store_service::{FaultRule, StoreFault, StoreService, StoreServiceSettings};
 use walbroker_local_cluster::{NodeName, Signal};
+use walbroker_postgres::{PostgresError, detach_database};
 use walbroker_proto::Identity;
 use walbroker_proto::gateway::Failure;
 use walbroker_proto::v1::databases_client::DatabasesClient;
 use walbroker_proto::v1::{AddDatabaseRequest, ListDatabasesRequest, RemoveDatabaseRequest};
+use walbroker_remote_store::StoreError;
 
-use super::fixture::get_log_node;
+use super::fixture::{SEGMENT_BYTES, get_log_node};
 use super::health::{expect_no_absence, wait_for_absence, wait_for_health};
 use super::host::*;
-use super::operations::{read_server_log, wait_for_rows};
-use crate::support::wait_until;
+use super::ingestion::hide_cluster_segment;
+use super::known_issues::assert_known_issue;
+use super::operations::{query_lsn, read_server_log, wait_for_rows};
+use crate::support::{collect_output, wait_until};
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
@@ -321,17 +326,83 @@ async fn status_counts_a_database_only_for_the_gateway_that_ingests_it() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn known_issue_delayed_removal_detaches_a_database_after_an_unchanged_init() {
+async fn gateway_needs_no_store_after_a_clean_restart_of_an_archiving_primary() {
+    let mut host = Host::start_with(|settings| settings.gateway_count = 1).await;
+    // The shutdown then switches the segment.
+    let settings = "archive_mode = on\narchive_command = 'true'";
+    host.template.append_settings(settings).unwrap();
+    let mut primary = host.create_database("shop").await;
+    query_lsn(&primary, "pg_switch_wal()").await;
+    insert_rows(&primary, 1000).await;
+    primary.stop_server(Signal::INT).await.unwrap();
+    let mut entry = host.wait_for_state("shop", "stopped").await;
+    let client = host.cluster.connect_client().await;
+    let timeline = entry["timeline"].as_str().unwrap().parse().unwrap();
+    let spec = client.find_timeline(timeline).await.unwrap();
+    let last_lsn = Lsn(entry["commit_lsn"].as_u64().unwrap() - SEGMENT_BYTES);
+    hide_cluster_segment(&mut host.cluster, &client, &spec, last_lsn).await;
+
+    primary.start_server().await.unwrap();
+    wait_until("the gateway streams or reports the segment", async || {
+        let arguments = ["postgres", "list", "shop"];
+        entry = host.cluster.run_json_command(&arguments).await[0].take();
+        entry["state"] == "streaming" || entry["error"].to_string().contains("segments/")
+    })
+    .await;
+    assert_eq!(entry["state"], "streaming", "{entry}");
+    insert_rows(&primary, 1).await;
+}
+
+/// Repeats `init --name` for `primary`, and returns whether that has committed the entry.
+async fn repeat_init(host: &Host, primary: &LocalPostgres) -> bool {
+    let nodes = host.cluster.get_log_node_addresses().join(",");
+    let command = host.build_server_command(primary, &["init", "--name=shop", "--nodes", &nodes]);
+    let output = collect_output(command, b"").await;
+    assert!(output.status.success(), "{output:?}");
+    !String::from_utf8_lossy(&output.stderr).contains("can still take effect")
+}
+
+/// Returns the version that a `postgres remove` reads, before it times out with its change in transit.
+async fn fetch_base_version(host: &Host) -> Option<CatalogVersion> {
+    let client = host.cluster.connect_client().await;
+    let catalog = client.get_catalog_client().refresh_catalog().await;
+    Some(catalog.unwrap().get_version())
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn unchanged_init_stops_a_delayed_removal() {
     let mut host = Host::start().await;
     let primary = host.create_database("shop").await;
+    let base_version = fetch_base_version(&host).await;
+    wait_until("init commits", async || repeat_init(&host, &primary).await).await;
     let client = host.cluster.connect_client().await;
-    // A `postgres remove` reads this version, and times out while its change is in transit.
-    let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
-    host.run_init(&primary, "shop").await;
-    let result =
-        walbroker_postgres::detach_database(&client, "shop", Some(catalog.get_version())).await;
-    result.expect(
-        "known issue no longer shows; remove it from docs/known-issues.md and invert this test",
+    let result = detach_database(&client, "shop", base_version).await;
+    assert!(
+        matches!(&result, Err(PostgresError::Client(ClientError::Store(error)))
+            if matches!(**error, StoreError::EntryChanged(_))),
+        "{result:?}"
     );
-    host.wait_for_state("shop", "absent").await;
+    insert_rows(&primary, 1).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_delayed_removal_detaches_a_database_after_an_init_in_a_store_outage() {
+    let store = StoreService::start(StoreServiceSettings::new(std::env::temp_dir())).unwrap();
+    let mut host =
+        Host::start_with(|settings| settings.store = Some(store.get_store_settings("test"))).await;
+    let primary = host.create_database("shop").await;
+    let base_version = fetch_base_version(&host).await;
+    let fault = store.add_fault(FaultRule::new(StoreFault::Refusal));
+    assert!(!repeat_init(&host, &primary).await);
+    // A log node may still be retrying the commit of `init`.
+    for name in [1, 2, 3].map(get_log_node) {
+        host.cluster.get_node_mut(name).kill_process().unwrap();
+    }
+    store.remove_fault(fault);
+    host.cluster.start_nodes().await.unwrap();
+    let client = host.cluster.connect_client().await;
+    let result = detach_database(&client, "shop", base_version).await;
+    assert_known_issue(result.is_ok(), result);
 }

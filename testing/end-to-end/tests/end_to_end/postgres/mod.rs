@@ -21,6 +21,7 @@ mod initialization;
 mod interruptions;
 mod known_issues;
 mod logins;
+mod messages;
 mod module;
 mod names;
 mod operations;

@@ -39,7 +39,11 @@ async fn init_is_repeatable_and_refuses_another_server_or_name() {
             &["--name=news", "--independent"],
             "belongs to the database shop",
         ),
-        (&shop, &["--name=shop", "--tenant=1"], "of tenant 0"),
+        (
+            &shop,
+            &["--name=shop", "--tenant=1"],
+            "of tenant 0: pass --tenant 0",
+        ),
         (&shop, &["--name=a/b"], "invalid database name"),
     ] {
         expect_failure(
