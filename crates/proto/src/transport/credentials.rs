@@ -29,7 +29,7 @@ type TlsFiles = [Vec<u8>; 3];
 /// Has no `Debug` implementation, because it holds a private key.
 pub(super) struct Credentials {
     pub(super) identity: Identity,
-    /// When the certificate's chain or the authority that has signed it expires.
+    /// When the certificate's last path to an authority, including that authority, expires.
     #[cfg(feature = "server")]
     pub(super) expiry_unix_seconds: Option<i64>,
     pub(super) socket_configs: SocketConfigs,
@@ -77,7 +77,7 @@ impl Credentials {
             socket_configs: SocketConfigs::new(&authority, &chain, &key).map_err(build_error)?,
             identity,
             #[cfg(feature = "server")]
-            expiry_unix_seconds: find_expiry(&chain, &authority),
+            expiry_unix_seconds: find_expiry(&chain, &authority, true),
             chain,
             authority,
             directory: directory.to_owned(),
@@ -96,7 +96,10 @@ impl Credentials {
         &self,
         chain: &[CertificateDer<'_>],
     ) -> Option<std::time::SystemTime> {
-        let expiries = [find_expiry(chain, b""), self.expiry_unix_seconds];
+        let expiries = [
+            find_expiry(chain, &self.authority, false),
+            self.expiry_unix_seconds,
+        ];
         let seconds = expiries.into_iter().flatten().min()?.try_into().ok()?;
         Some(std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds) + EXPIRY_ROUNDING)
     }
@@ -152,33 +155,53 @@ fn read_files(directory: &Path) -> Result<TlsFiles, TransportError> {
     ])
 }
 
+/// Returns the last second in which `chain` has a path to a certificate of `authority_pem`. Certificates
+/// outside that path have no effect. A handshake ignores an authority's expiry, unless `counts_authority`.
 #[cfg(feature = "server")]
-fn find_expiry(chain: &[CertificateDer<'_>], authority_pem: &[u8]) -> Option<i64> {
-    use x509_parser::certificate::X509Certificate;
+fn find_expiry(
+    chain: &[CertificateDer<'_>],
+    authority_pem: &[u8],
+    counts_authority: bool,
+) -> Option<i64> {
+    use rustls_pki_types::UnixTime;
+    use webpki::{ALL_VERIFICATION_ALGS, EndEntityCert, KeyUsage, anchor_from_trusted_cert};
 
-    fn parse_certificates<'a>(encoded: &'a [CertificateDer<'_>]) -> Vec<X509Certificate<'a>> {
-        let results = encoded
-            .iter()
-            .map(|der| x509_parser::parse_x509_certificate(der));
-        results.flatten().map(|(_, parsed)| parsed).collect()
-    }
-    let get_expiry = |parsed: &X509Certificate<'_>| parsed.validity().not_after.timestamp();
+    let get_expiry = |certificate: &CertificateDer<'_>| {
+        let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        Some(parsed.validity().not_after.timestamp())
+    };
+    let get_authority_expiry = |authority| counts_authority.then(|| get_expiry(authority))?;
+    let (leaf, intermediates) = chain.split_first()?;
+    let (leaf_expiry, leaf) = (get_expiry(leaf)?, EndEntityCert::try_from(leaf).ok()?);
     let authorities = Vec::from_iter(CertificateDer::pem_slice_iter(authority_pem).flatten());
-    let (chain, authorities) = (parse_certificates(chain), parse_certificates(&authorities));
-    // During a rotation, both authorities can have the same name.
-    let issuer = authorities.iter().max_by_key(|authority| {
-        let key = Some(authority.public_key());
-        let is_issuer = chain
-            .iter()
-            .any(|parsed| parsed.verify_signature(key).is_ok());
-        (is_issuer, get_expiry(authority))
-    });
-    chain.iter().chain(issuer).map(get_expiry).min()
+    let has_path_after = |&expiry: &i64| {
+        // At a time in the past, a certificate of the path may not have been valid yet.
+        let seconds = (expiry + 1).max(UnixTime::now().as_secs() as i64);
+        let time = UnixTime::since_unix_epoch(std::time::Duration::from_secs(seconds as u64));
+        let anchors = (authorities.iter())
+            .filter(|&authority| get_authority_expiry(authority).is_none_or(|end| end >= seconds))
+            .filter_map(|authority| anchor_from_trusted_cert(authority).ok());
+        let (algorithms, anchors) = (ALL_VERIFICATION_ALGS, Vec::from_iter(anchors));
+        [KeyUsage::client_auth(), KeyUsage::server_auth()]
+            .into_iter()
+            .any(|usage| {
+                leaf.verify_for_usage(algorithms, &anchors, intermediates, time, usage, None, None)
+                    .is_ok()
+            })
+    };
+    let expiries = (intermediates.iter().filter_map(get_expiry))
+        .chain(authorities.iter().filter_map(get_authority_expiry));
+    let mut expiries = Vec::from_iter(expiries.filter(|&expiry| expiry < leaf_expiry));
+    expiries.sort_unstable();
+    let index = expiries.partition_point(has_path_after);
+    Some(*expiries.get(index).unwrap_or(&leaf_expiry))
 }
 
 #[cfg(all(test, feature = "server"))]
 mod tests {
-    use rcgen::{CertificateParams, CertifiedIssuer, KeyPair, date_time_ymd};
+    use rcgen::{
+        BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd,
+    };
 
     use super::*;
 
@@ -199,19 +222,37 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_certificate_outside_the_trust_path_decides_the_expiry() {
-        let [old_root, new_root] = [2020, 2040].map(|year| {
+    fn only_the_longest_lasting_trust_path_decides_the_expiry() {
+        let build_parameters = |name: &str, year| {
             let mut parameters = CertificateParams::default();
+            parameters.distinguished_name.push(DnType::CommonName, name);
+            parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
             parameters.not_after = date_time_ymd(year, 1, 1);
-            CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
+            parameters
+        };
+        let generate_key = || KeyPair::generate().unwrap();
+        let [old_root, new_root] = [("old", 2600), ("new", 2500)].map(|(name, year)| {
+            CertifiedIssuer::self_signed(build_parameters(name, year), generate_key()).unwrap()
         });
-        let key = KeyPair::generate().unwrap();
-        let leaf = CertificateParams::default().signed_by(&key, &new_root);
-        let chain = [leaf.unwrap().into(), old_root.der().clone()];
-        assert_eq!(
-            find_expiry(&chain, new_root.pem().as_bytes()),
-            Some(date_time_ymd(2020, 1, 1).unix_timestamp())
-        );
+        let parameters = build_parameters("intermediate", 2400);
+        let issuer = CertifiedIssuer::signed_by(parameters, generate_key(), &new_root).unwrap();
+        let leaf = CertificateParams::default().signed_by(&generate_key(), &issuer);
+        let leaf: CertificateDer<'_> = leaf.unwrap().into();
+        for (cross_year, authority_pem, expected_year) in [
+            (2020, new_root.pem(), 2400),
+            (2300, new_root.pem(), 2400),
+            (2300, old_root.pem() + &new_root.pem(), 2400),
+            (2300, old_root.pem(), 2300),
+        ] {
+            let cross = build_parameters("new", cross_year).signed_by(new_root.key(), &old_root);
+            let chain = [leaf.clone(), issuer.der().clone(), cross.unwrap().into()];
+            for counts_authority in [false, true] {
+                assert_eq!(
+                    find_expiry(&chain, authority_pem.as_bytes(), counts_authority),
+                    Some(date_time_ymd(expected_year, 1, 1).unix_timestamp())
+                );
+            }
+        }
     }
 
     #[test]
@@ -229,7 +270,7 @@ mod tests {
                 .signed_by(&key, issuer)
                 .unwrap();
             assert_eq!(
-                find_expiry(&[certificate.into()], pem.as_bytes()),
+                find_expiry(&[certificate.into()], pem.as_bytes(), true),
                 Some(date_time_ymd(year, 1, 1).unix_timestamp())
             );
         }
