@@ -6,6 +6,10 @@
 
 **Cause.** A pod's id is its ordinal, and `node remove` retires an id permanently.
 
-**Open.** No fix has been tried. The procedure could drain instead, if health accepts an absent drained node.
+**Fix.** The chart's `ids` map an ordinal to another id. Each pod has its own configuration file with that id, and the Secret of that id.
 
-**Test.** `known_issue_chart_gives_a_new_pod_the_id_of_a_removed_node`.
+**Rejected.** Draining instead of removing leaves an absent node in the catalog, which is `down` for ever. It would also help no fleet that has already removed a node, and no log node whose new volume is in another zone.
+
+**Cost.** The operator picks the new id, and deletes the old volume claim. A change of `ids` restarts the role's pods in turn.
+
+**Tests.** `check_chart_values` in `.ci/steps/check_chart.sh`, and `new_id_joins_at_the_address_of_a_removed_node` for the nodes' side.

@@ -18,7 +18,7 @@ Waiting for three gauges gave 38 ms, but an HTTP probe cannot do that. The optio
 | Option | Verdict |
 |---|---|
 | A StatefulSet for each zone | Rejected. An upgrade would restart three replicas at once. |
-| **One set for each role, with the rack from the pod's zone label** | Built. It needs Kubernetes 1.35, and each pod can read the keys of its whole role. |
+| **One set for each role, with the rack from the pod's zone label** | Built. It needs Kubernetes 1.35, and [a sidecar](bug-pods-share-keys.md) to keep a pod's container from the keys of its whole role. |
 
 An API server of version 1.34.3 accepted the manifests with strict validation. The image was not built, and no pod ran.
 

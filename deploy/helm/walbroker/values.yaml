@@ -10,6 +10,8 @@ serviceAccountName: ""
 # Each role's `settings` are further keys of its configuration file: see docs/configuration.md.
 logNode:
   count: 3
+  # A pod's node id is its ordinal. A removed id cannot return, so give that ordinal a new one, as in {4: 104}.
+  ids: {}
   storageClassName: ""
   storage: 600Gi
   resources: {}
@@ -17,6 +19,7 @@ logNode:
     disk_budget: 500GiB
 pageServer:
   count: 3
+  ids: {}
   resources: {}
   settings: {}
 broker:

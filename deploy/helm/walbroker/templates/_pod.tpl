@@ -14,17 +14,45 @@ app.kubernetes.io/component: {{ .role }}
 {{- end }}
 {{- end }}
 
+{{- define "walbroker.containerSecurity" -}}
+allowPrivilegeEscalation: false
+readOnlyRootFilesystem: true
+capabilities: {drop: [ALL]}
+{{- end }}
+
+{{/* toToml would write each number of a values file as a float, which no setting accepts. */}}
+{{- define "walbroker.settings" -}}
+{{- range $key, $value := .values.settings }}
+{{ $key }} = {{ toJson $value }}
+{{- end }}
+{{- end }}
+
+{{/* A JSON object with the node id of each pod's ordinal. It is empty for a role without `firstId`. */}}
+{{- define "walbroker.ids" -}}
+{{- $ids := dict }}
+{{- if .firstId }}
+{{- range $index := until (int .values.count) }}
+{{- $ordinal := add $.firstId $index | toString }}
+{{- $id := get ($.values.ids | default dict) $ordinal | default $ordinal | int64 | toString }}
+{{- if or (eq $id "0") (has $id (values $ids)) }}
+{{- fail (printf "ids of %s: the id of ordinal %s must be a positive number that no other pod has" $.role $ordinal) }}
+{{- end }}
+{{- $_ := set $ids $ordinal $id }}
+{{- end }}
+{{- end }}
+{{- toJson $ids }}
+{{- end }}
+
 {{/* A role with `firstId` is in the catalog, and has one identity for each pod. Any other has `identity`. */}}
 {{- define "walbroker.pod" -}}
 {{- $release := .root.Release }}
 {{- $chartValues := .root.Values }}
-{{- $identities := list .identity }}
-{{- if .firstId }}
-{{- $identities = list }}
-{{- range $index := until (int .values.count) }}
-{{- $identities = append $identities (printf "%s-%d" $.role (add $.firstId $index)) }}
+{{- /* The identity in each directory of the volume of Secrets. */}}
+{{- $identities := dict }}
+{{- range $ordinal, $id := include "walbroker.ids" . | fromJson }}
+{{- $_ := set $identities (printf "%s/" $ordinal) (printf "%s-%s" $.role $id) }}
 {{- end }}
-{{- end -}}
+{{- with .identity }}{{ $identities = dict "" . }}{{ end -}}
 metadata:
   labels: {{- include "walbroker.labels" . | nindent 4 }}
   annotations:
@@ -52,15 +80,43 @@ spec:
       {{- end }}
       labelSelector:
         matchLabels: {{- include "walbroker.labels" . | nindent 10 }}
+  {{- if .firstId }}
+  # All pods have one template, and so the Secrets of the whole role. A mount with subPathExpr would miss renewals.
+  initContainers:
+    - name: copy-tls
+      restartPolicy: Always
+      image: {{ quote $chartValues.image }}
+      command: [sh, -c, {{ .root.Files.Get "files/copy-tls.sh" | quote }}, copy-tls]
+      args: [/etc/walbroker/secrets/$(POD_INDEX), /etc/walbroker/tls]
+      env:
+        - name: POD_INDEX
+          valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
+      startupProbe:
+        exec: {command: [test, -e, /etc/walbroker/tls/key.pem]}
+        periodSeconds: 1
+        failureThreshold: 60
+      # Equal values keep a pod's Guaranteed class.
+      resources:
+        requests: {cpu: 50m, memory: 32Mi}
+        limits: {cpu: 50m, memory: 32Mi}
+      securityContext: {{- include "walbroker.containerSecurity" . | nindent 8 }}
+      volumeMounts:
+        - {name: secrets, mountPath: /etc/walbroker/secrets}
+        - {name: tls, mountPath: /etc/walbroker/tls}
+  {{- end }}
   containers:
     - name: {{ .role }}
       image: {{ required "set image" $chartValues.image | quote }}
       args:
         - {{ .role }}
-        - --config=/etc/walbroker/settings/{{ .role }}.toml
+        - --config=/etc/walbroker/settings/{{ .role }}{{ if .firstId }}-$(POD_INDEX){{ end }}.toml
+        {{- if not .values.settings.listen }}
         - --listen=0.0.0.0:{{ .port }}
+        {{- end }}
+        {{- if not .values.settings.metrics_listen }}
         - --metrics-listen=0.0.0.0:{{ add1 .port }}
-        - --tls-directory=/etc/walbroker/tls/{{ .identity | default (printf "%s-$(NODE_ID)" .role) }}
+        {{- end }}
+        - --tls-directory=/etc/walbroker/tls
         - --log-format=json
         {{- if ne .role "broker" }}
         - --broker={{ include "walbroker.addresses" (dict "root" .root "role" "broker" "port" 7400 "count" $chartValues.broker.count) }}
@@ -74,15 +130,14 @@ spec:
         - --runtime-directory=/run/walbroker/log
         {{- end }}
         {{- if .firstId }}
-        - --id=$(NODE_ID)
         - --rack=$(ZONE)
-        - --advertise={{ $release.Name }}-{{ .role }}-$(NODE_ID).{{ $release.Name }}-{{ .role }}.{{ $release.Namespace }}.svc:{{ .port }}
+        - --advertise={{ $release.Name }}-{{ .role }}-$(POD_INDEX).{{ $release.Name }}-{{ .role }}.{{ $release.Namespace }}.svc:{{ .port }}
         - {{ printf "--store=%s" (required "set store" $chartValues.store) | quote }}
         {{- with $chartValues.storeEndpoint }}
         - {{ printf "--store-endpoint=%s" . | quote }}
         {{- end }}
       env:
-        - name: NODE_ID
+        - name: POD_INDEX
           valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
         - name: ZONE
           valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
@@ -100,13 +155,13 @@ spec:
       livenessProbe:
         httpGet: {path: /healthz, port: metrics}
       resources: {{- toYaml .values.resources | nindent 8 }}
-      securityContext:
-        allowPrivilegeEscalation: false
-        readOnlyRootFilesystem: true
-        capabilities: {drop: [ALL]}
+      securityContext: {{- include "walbroker.containerSecurity" . | nindent 8 }}
       volumeMounts:
         - {name: settings, mountPath: /etc/walbroker/settings}
-        - {name: tls, mountPath: /etc/walbroker/tls}
+        - {name: {{ empty .firstId | ternary "secrets" "tls" }}, mountPath: /etc/walbroker/tls, readOnly: true}
+        {{- if eq .role "gateway" }}
+        - {name: postgres, mountPath: /etc/walbroker/postgres}
+        {{- end }}
         {{- if eq .role "log-node" }}
         - {name: data, mountPath: /var/lib/walbroker}
         - {name: runtime, mountPath: /run/walbroker}
@@ -114,23 +169,31 @@ spec:
   volumes:
     - name: settings
       configMap: {name: {{ $release.Name }}-{{ .role }}}
-    - name: tls
+    - name: secrets
       projected:
         defaultMode: 0440
         sources:
-          {{- range $identity := $identities }}
+          {{- range $directory, $identity := $identities }}
           - secret:
               name: {{ $release.Name }}-tls-{{ $identity }}
               items:
                 {{- range list "ca.pem" "cert.pem" "key.pem" }}
-                - {key: {{ . }}, path: {{ $identity }}/{{ . }}}
+                - {key: {{ . }}, path: {{ $directory }}{{ . }}}
                 {{- end }}
           - secret:
               name: {{ $release.Name }}-tls-{{ $identity }}
               optional: true
               items:
-                - {key: revoked.txt, path: {{ $identity }}/revoked.txt}
+                - {key: revoked.txt, path: {{ $directory }}revoked.txt}
           {{- end }}
+    {{- if .firstId }}
+    - name: tls
+      emptyDir: {medium: Memory, sizeLimit: 16Mi}
+    {{- end }}
+    {{- if eq .role "gateway" }}
+    - name: postgres
+      secret: {secretName: {{ $release.Name }}-postgres, optional: true, defaultMode: 0440}
+    {{- end }}
     {{- if eq .role "log-node" }}
     # It outlives the container, but neither the pod nor the machine, so it never vouches for an old disk.
     - name: runtime

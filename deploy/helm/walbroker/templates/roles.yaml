@@ -11,11 +11,14 @@ apiVersion: v1
 kind: ConfigMap
 metadata: {name: {{ $name }}}
 data:
-  # toToml would write each number of a values file as a float, which no setting accepts.
   {{ .role }}.toml: |
-    {{- range $key, $value := .values.settings }}
-    {{ $key }} = {{ toJson $value }}
-    {{- end }}
+    {{- include "walbroker.settings" . | trim | nindent 4 }}
+  {{- $role := . }}
+  {{- range $ordinal, $id := include "walbroker.ids" . | fromJson }}
+  {{ $role.role }}-{{ $ordinal }}.toml: |
+    id = {{ $id }}
+    {{- include "walbroker.settings" $role | trim | nindent 4 }}
+  {{- end }}
 ---
 apiVersion: v1
 kind: Service
@@ -31,6 +34,9 @@ spec:
   selector: {{- include "walbroker.labels" . | nindent 4 }}
   ports:
     - {name: grpc, port: {{ .port }}}
+    {{- with .values.settings.pg_listen }}
+    - {name: postgres, port: {{ splitList ":" . | last }}}
+    {{- end }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -50,7 +56,10 @@ spec:
   minReadySeconds: 10
   {{- if $isStateful }}
   serviceName: {{ $name }}
+  # No node is ready without its peers, so they cannot start in turn.
   podManagementPolicy: Parallel
+  # With that policy, a rolling update would stop a pod beside an unready one: see rollout.yaml.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   ordinals: {start: {{ .firstId | default 1 }}}
   {{- end }}
   selector:

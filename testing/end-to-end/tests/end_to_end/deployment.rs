@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use walbroker_core::NodeId;
 use walbroker_local_cluster::{NodeName, fetch_text};
 
-use crate::support::{TestCluster, build_command, expect_failure, expect_success, wait_until};
+use crate::support::{
+    TestCluster, build_command, collect_output, expect_failure, expect_success, wait_until,
+};
 
 const LOG_NODE: NodeName = NodeName::LogNode(NodeId(1));
 const PAGE_SERVER: NodeName = NodeName::PageServer(NodeId(1001));
@@ -168,37 +170,60 @@ async fn rebooted_log_node_passes_the_rollout_probe_only_once_it_is_verified() {
     assert!(has_metric("walbroker_log_node_unverified_replicas 0").await);
 }
 
-#[test]
-fn known_issue_pod_of_the_chart_mounts_the_keys_of_its_whole_role() {
-    let template = include_str!("../../../../deploy/helm/walbroker/templates/_pod.tpl");
-    // The volume has the Secret of each identity, and the mount has no `subPathExpr`.
-    assert!(template.contains("{{- range $identity := $identities }}\n          - secret:"));
-    assert!(template.contains("- {name: tls, mountPath: /etc/walbroker/tls}"));
-}
-
-fn read_chart_templates() -> String {
-    let entries = std::fs::read_dir(get_example_path("helm/walbroker/templates")).unwrap();
-    let read_template = |entry: std::fs::DirEntry| std::fs::read_to_string(entry.path()).unwrap();
-    entries.flatten().map(read_template).collect()
-}
-
-/// With this policy, a StatefulSet's rollout waits only for pods with higher ordinals.
-#[test]
-fn known_issue_chart_rolls_out_beside_an_unready_pod() {
-    let templates = read_chart_templates();
-    assert!(templates.contains("podManagementPolicy: Parallel"));
-    assert!(!templates.contains("OnDelete") && !templates.contains("pre-upgrade"));
-}
-
 #[tokio::test]
-async fn known_issue_chart_gives_a_new_pod_the_id_of_a_removed_node() {
-    let templates = read_chart_templates();
-    assert!(templates.contains("pod-index") && templates.contains("--id=$(NODE_ID)"));
-    let mut cluster = TestCluster::start(|settings| settings.log_node_count = 4).await;
-    cluster.run_command(&["node", "remove", "4"]).await;
-    let node = cluster.get_node_mut(NodeName::LogNode(NodeId(4)));
-    // A removed node may have exited by itself.
-    _ = node.kill_process();
-    node.wipe_disk().unwrap();
-    expect_failure(node.build_command(), "its id cannot be used again").await;
+async fn broker_passes_the_rollout_probe_only_once_the_nodes_reach_it() {
+    let mut cluster = TestCluster::create(|settings| settings.page_server_count = 0).await;
+    let broker = NodeName::Broker(1);
+    let address = cluster.get_node(broker).metrics_address;
+    // On a slow machine, the broker's wait for nodes can end before the first request.
+    wait_until("a broker without nodes fails the probe", async || {
+        _ = cluster.get_node_mut(broker).kill_process();
+        cluster.start_node(broker).await.unwrap();
+        let result = fetch_text(address, "/rolloutz").await;
+        result.is_err_and(|error| format!("{error:#}").contains("no node has reported"))
+    })
+    .await;
+    cluster.stop_node(broker).await.unwrap();
+    cluster.start_nodes().await.unwrap();
+    wait_until("the probe passes", async || {
+        fetch_text(address, "/rolloutz").await.is_ok()
+    })
+    .await;
+}
+
+#[test]
+fn known_issue_gateways_of_the_chart_share_one_key() {
+    let template = include_str!("../../../../deploy/helm/walbroker/templates/roles.yaml");
+    assert!(template.contains(r#""values" .Values.gateway "identity" "gateway-1""#));
+}
+
+/// The chart's `ids` give a pod a new id, but its address stays.
+#[tokio::test]
+async fn new_id_joins_at_the_address_of_a_removed_node() {
+    let mut cluster = TestCluster::start(|settings| {
+        (settings.log_node_count, settings.page_server_count) = (4, 2)
+    })
+    .await;
+    cluster.run_command(&["node", "remove", "4", "1002"]).await;
+    for (name, new_name) in [
+        (NodeName::LogNode(NodeId(4)), NodeName::LogNode(NodeId(104))),
+        (
+            NodeName::PageServer(NodeId(1002)),
+            NodeName::PageServer(NodeId(1102)),
+        ),
+    ] {
+        let node = cluster.get_node_mut(name);
+        // A removed node may have exited by itself.
+        _ = node.kill_process();
+        node.wipe_disk().unwrap();
+        expect_failure(node.build_command(), "its id cannot be used again").await;
+        let (address, rack) = (node.address, node.rack.clone());
+        cluster.add_node(new_name, &rack).unwrap().address = address;
+        cluster.start_node(new_name).await.unwrap();
+    }
+    wait_until("the fleet is healthy", async || {
+        let status = cluster.build_command(&["status", "--check"]);
+        collect_output(status, b"").await.status.success()
+    })
+    .await;
 }
