@@ -1,4 +1,4 @@
-# A consumer's certificate with a page server's id reports as that server (partly open)
+# A consumer's certificate with a page server's id reports as that server
 
 **Found by.** An audit of a tenant's requests.
 
@@ -10,6 +10,7 @@
 
 **Cost.** A lookup in the roster for each message of an external consumer.
 
-**What remains.** A broker has no roster until a node's second health report after its start. Refusing every consumer until then would delay all of them after each restart, for a certificate that only another authority issues.
+**Before the roster.** A broker has no roster until a node's second health report after its start, and at first accepted every consumer until then. It now holds a consumer's call for up to 2 s, and then answers `UNAVAILABLE`.
+I had expected that to delay all consumers after each restart. But their reports are for log nodes, which send the roster within a report interval of reaching the broker.
 
-**Tests.** `consumer_with_the_id_of_a_page_server_opens_no_session` and `known_issue_consumer_with_the_id_of_a_page_server_reports_as_it_before_the_roster`.
+**Tests.** `consumer_with_the_id_of_a_page_server_opens_no_session` and `consumer_with_the_id_of_a_page_server_never_reports_as_it`.

@@ -1,12 +1,19 @@
 //! What each certificate may publish and read.
 
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 use walbroker_broker_core::Reporter;
 use walbroker_core::ClusterId;
 use walbroker_core::progress::NodeRole;
+use walbroker_health::REPORT_INTERVAL;
 use walbroker_proto::Identity;
 
 use crate::health::HealthService;
+
+const ROSTER_TIMEOUT: Duration = REPORT_INTERVAL.saturating_mul(2);
+const ROSTER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Reports cause trimming, so only a node's own certificate may report as that node.
 pub(crate) fn authorize_reporter(identity: Identity, reporter: &Reporter) -> Result<(), Status> {
@@ -21,18 +28,36 @@ pub(crate) fn authorize_reporter(identity: Identity, reporter: &Reporter) -> Res
 }
 
 impl HealthService {
-    /// Refuses a consumer with the id of a page server of `cluster`, once a node has sent the roster.
+    /// Refuses a consumer with the id of a page server of `cluster`, and any while that has no roster.
     pub(crate) fn authorize_consumer(
         &self,
         identity: Identity,
         cluster: ClusterId,
     ) -> Result<(), Status> {
+        if self.needs_roster(identity, cluster) {
+            return Err(Status::unavailable(format!(
+                "no node of cluster {cluster} has reported to the broker, which cannot check the id of {identity} yet"
+            )));
+        }
         identity.require_consumer_id(|node| {
             self.access_board(cluster, |board| {
                 let mut entries = board.get_roster().into_iter().flat_map(|it| &it.nodes);
                 entries.any(|it| it.spec.id == node && it.spec.role == NodeRole::PageServer)
             })
         })
+    }
+
+    /// Delays a consumer's call to a broker that has just started, so that it is not refused.
+    pub(crate) async fn wait_for_roster(&self, identity: Identity, cluster: ClusterId) {
+        let deadline = Instant::now() + ROSTER_TIMEOUT;
+        while self.needs_roster(identity, cluster) && Instant::now() < deadline {
+            sleep(ROSTER_POLL_INTERVAL).await;
+        }
+    }
+
+    fn needs_roster(&self, identity: Identity, cluster: ClusterId) -> bool {
+        identity.get_consumer_id().is_some()
+            && self.access_board(cluster, |board| board.get_roster().is_none())
     }
 }
 

@@ -105,6 +105,20 @@ impl HealthService {
             .await
     }
 
+    /// Returns why another broker must not stop yet.
+    pub(crate) fn find_backlog(&self) -> Option<String> {
+        let count_nodes = |cluster| {
+            let health = self.diagnose_nodes(cluster, None);
+            (health.timeline_count).map(|_| health.count_disconnected_nodes())
+        };
+        let counts = self.list_clusters().into_iter().filter_map(count_nodes);
+        match counts.max() {
+            None => Some("no node has reported".to_owned()),
+            Some(0) => None,
+            Some(count) => Some(format!("fleet_disconnected_nodes is {count}")),
+        }
+    }
+
     /// Uses `roster` unless the nodes have sent a newer one.
     fn diagnose_nodes(&self, cluster: ClusterId, roster: Option<Roster>) -> FleetHealth {
         let (sessions, now) =

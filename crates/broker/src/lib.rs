@@ -30,6 +30,9 @@ pub use walbroker_broker_core::RouterSettings;
 /// wake-up serves many messages. An idle broker still reacts at once.
 const POLL_DELAY: Duration = Duration::from_millis(2);
 
+/// A node without a session after this long is down. A name service can hide a broker's new address for 30 s.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(40);
+
 /// Runs a broker on its own threads until `context.shutdown` is cancelled.
 pub async fn run_broker(settings: BrokerSettings, context: ServiceContext) -> anyhow::Result<()> {
     let router_settings = settings.get_router_settings()?;
@@ -92,6 +95,10 @@ async fn serve_endpoints(
     let _metrics_task = AbortOnDropHandle::new(io_handle.spawn(updates));
     let _probe_task = AbortOnDropHandle::new(io_handle.spawn(health.clone().run_probes()));
     context.set_http_routes(dashboard::create_routes(health.clone(), public_live_page));
+    let (service, start_time) = (health.clone(), tokio::time::Instant::now());
+    (context.readiness).set_backlog_check(move || {
+        (start_time.elapsed() < RECONNECTION_TIMEOUT).then(|| service.find_backlog())?
+    });
     let registry = gateways::create_service(health.clone());
     metrics::register_metrics(&mut context.metrics.lock(), broker);
     let routes = service::create_routes(health, context.transport.clone()).add_service(registry);

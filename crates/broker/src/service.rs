@@ -62,6 +62,7 @@ impl broker_server::Broker for Service {
             authorize_reporter(identity, reporter)?;
         }
         let (health, cluster) = (self.health.clone(), participant.cluster);
+        health.wait_for_roster(identity, cluster).await;
         let authorize = move || health.authorize_consumer(identity, cluster);
         authorize()?;
         let session = (self.broker).open_session(participant, identity.get_tenant_restriction())?;
@@ -79,6 +80,7 @@ impl broker_server::Broker for Service {
         let publication =
             parse_publication(request.into_inner(), identity.get_tenant_restriction())?;
         authorize_reporter(identity, &publication.reporter)?;
+        (self.health.wait_for_roster(identity, publication.cluster)).await;
         self.health
             .authorize_consumer(identity, publication.cluster)?;
         let session_id = self.broker.apply_publication(&publication)?;

@@ -1,13 +1,16 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tonic::Code::{NotFound, PermissionDenied};
+use tonic::Code::{NotFound, PermissionDenied, Unavailable};
 use walbroker_broker::RouterSettings;
+use walbroker_catalog::{Catalog, Change, NodeRegistration};
 use walbroker_client::progress::{Participant, ProgressClient, Reporter};
 use walbroker_core::progress::NodeRole;
 use walbroker_core::{NodeId, TenantId, TimelineId};
+use walbroker_health::{NodeReport, Roster};
+use walbroker_proto::v1::fleet_health_client::FleetHealthClient;
 use walbroker_proto::v1::{
-    GetFleetRequest, GetTimelineRequest, ListWorstTimelinesRequest, WatchRequest,
+    GetFleetRequest, GetTimelineRequest, HealthDocument, ListWorstTimelinesRequest, WatchRequest,
 };
 use walbroker_proto::{CertificateAuthority, Identity, Transport, TransportSettings};
 
@@ -38,6 +41,29 @@ fn start_tls_broker() -> (TestBroker, impl Fn(Identity) -> Transport) {
     )
 }
 
+/// Reports as page server 1001, which is the cluster's only node.
+async fn send_roster(broker: &TestBroker, transport: &Transport) {
+    let (node, mut catalog) = (NodeId(1001), Catalog::default());
+    let registration = Change::RegisterNode(NodeRegistration {
+        id: node,
+        role: NodeRole::PageServer,
+        rack: "rack".to_owned(),
+        address: "127.0.0.1:1".to_owned(),
+    });
+    catalog.apply_changes([registration]).unwrap();
+    let report = NodeReport {
+        cluster: CLUSTER,
+        roster: Some(Roster::new(&catalog)),
+        ..NodeReport::new(node, &catalog)
+    };
+    let channel = transport.create_lazy_channel(&broker.address, Identity::Broker);
+    let mut client = FleetHealthClient::new(channel.unwrap());
+    (client
+        .report_health(HealthDocument::from_value(&report))
+        .await)
+        .unwrap();
+}
+
 #[tokio::test]
 async fn only_its_own_certificate_reports_as_a_node() {
     let (broker, create_transport) = start_tls_broker();
@@ -63,18 +89,30 @@ async fn only_its_own_certificate_reports_as_a_node() {
 }
 
 #[tokio::test]
-async fn known_issue_consumer_with_the_id_of_a_page_server_reports_as_it_before_the_roster() {
+async fn consumer_with_the_id_of_a_page_server_never_reports_as_it() {
     let (broker, create_transport) = start_tls_broker();
-    let mut request = create_publish_request(1001, TIMELINE, 10);
-    let reporter = Reporter {
-        role: NodeRole::PageServer,
-        ..create_reporter(1001)
-    };
-    request.reporter = Some(reporter.into());
-    for name in ["page-server-1001", "consumer-1001"] {
+    let publish_progress = async |name: &str, node| {
+        let mut request = create_publish_request(node, TIMELINE, 10);
+        let reporter = Reporter {
+            role: NodeRole::PageServer,
+            ..create_reporter(node)
+        };
+        request.reporter = Some(reporter.into());
         let mut stub = broker.create_stub(&create_transport(name.parse().unwrap()));
-        stub.publish(request.clone()).await.unwrap();
-    }
+        stub.publish(request).await
+    };
+    publish_progress("page-server-1001", 1001).await.unwrap();
+    let result = publish_progress("consumer-1001", 1001).await;
+    assert_refused(result, Unavailable, "cannot check the id of consumer-1001");
+
+    send_roster(
+        &broker,
+        &create_transport(Identity::PageServer(NodeId(1001))),
+    )
+    .await;
+    let result = publish_progress("consumer-1001", 1001).await;
+    assert_refused(result, PermissionDenied, "has the id of page server 1001");
+    publish_progress("consumer-5000", 5000).await.unwrap();
 }
 
 #[tokio::test]
@@ -100,6 +138,7 @@ async fn consumer_session_exchanges_reports_only_within_its_tenant() {
             ..create_reporter(5000)
         }),
     };
+    send_roster(&broker, &create_transport("page-server-1001")).await;
     let transport = create_transport("consumer-5000-tenant-2");
     let consumer = ProgressClient::start(&transport, &addresses, participant).unwrap();
     // Reports keep their order, so the foreign one would arrive first.
@@ -142,6 +181,11 @@ async fn consumer_session_exchanges_reports_only_within_its_tenant() {
 
 async fn check_restriction_to_tenant_2(name: &str) {
     let (broker, create_transport) = start_tls_broker();
+    send_roster(
+        &broker,
+        &create_transport(Identity::PageServer(NodeId(1001))),
+    )
+    .await;
     let addresses = [broker.address.clone()];
     let node = start_node(
         &create_transport(Identity::LogNode(NodeId(1))),
