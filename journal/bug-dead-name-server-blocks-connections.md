@@ -13,6 +13,6 @@ With a fast name service, nothing is cached for more than milliseconds.
 
 **Cost.** A lost query delays every new connection to that name until the resolver repeats it.
 
-**Open.** The store's HTTP client has its own resolver.
+**Later.** A [fallback to the last addresses](bug-gateway-isolated-without-name-service.md) has replaced that period of validity, and [the store's client](bug-dead-name-server-stops-uploads.md) uses it too.
 
-**Tests.** `gateway_connects_while_lookups_take_5_s`, `abandoned_lookup_is_shared_until_it_ends_and_delays_no_other_name`, and `known_issue_store_is_unreachable_while_lookups_take_5_s` for the remainder.
+**Tests.** `gateway_connects_while_lookups_take_5_s` and `abandoned_lookup_is_shared_until_it_ends_and_delays_no_other_name`.

@@ -156,6 +156,9 @@ define_causes! {
     CheckpointStalled, "checkpoint_stalled", Degraded,
     "a checkpoint has not committed for a minute, so log nodes cannot trim",
     "Check the page server's access to the object store.";
+    ExpiryStalled, "expiry_stalled", Degraded,
+    "log that has reached its maximum age does not expire",
+    "Check the object store and the page servers. Restore any segment that the expiry must read from a backup or an archive storage class.";
     CertificateExpiring, "certificate_expiring", Degraded,
     "a TLS certificate expires within 30 days",
     "Issue a new one with `walbroker certs create --renew`, and copy its cert.pem to the process.";

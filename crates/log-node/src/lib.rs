@@ -234,6 +234,7 @@ async fn run_incarnation(
         recovered.catalog.clone(),
         context.transport.clone(),
         context.shutdown.clone(),
+        context.health.clone(),
     );
     let catalog = recovered.catalog.clone();
     let mut event_loop = EventLoop::new(

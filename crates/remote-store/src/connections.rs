@@ -4,7 +4,7 @@
 //! A timeout closes only one of them, so the retries would time out once for each. A store that is
 //! only slow must not also get every connection again.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use http_body_util::BodyExt;
 use object_store::ClientOptions;
@@ -17,7 +17,9 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::name_lookups::NameLookups;
 use crate::task_runtime::is_task_thread;
+use crate::temporary_credentials::FallbackProvider;
 
 /// Each request needs its own connection or file, and a log node exits if none is left for a log file.
 const DESCRIPTORS_PER_REQUEST: u64 = 8;
@@ -31,6 +33,9 @@ pub fn get_max_request_count() -> usize {
 /// Creates the HTTP clients of one store handle.
 #[derive(Clone, Debug)]
 pub(crate) struct ConnectionPools {
+    pub(crate) lookups: NameLookups,
+    /// That of all the handle's clients. Weak, because it holds an HTTP client with these pools.
+    pub(crate) credentials: Arc<OnceLock<Weak<FallbackProvider>>>,
     times: Arc<Mutex<PoolTimes>>,
     max_request_count: usize,
     /// A request holds one for as long as it uses its descriptor.
@@ -55,6 +60,8 @@ impl ConnectionPools {
             verified_time: Instant::now(),
         };
         Self {
+            lookups: NameLookups::default(),
+            credentials: Arc::default(),
             times: Arc::new(Mutex::new(times)),
             max_request_count,
             request_permits: Arc::new(Semaphore::new(max_request_count)),
@@ -87,6 +94,7 @@ impl HttpConnector for ConnectionPools {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let options = options
             .clone()
+            .with_dns_resolver(Arc::new(self.lookups.clone()))
             .with_pool_max_idle_per_host(self.max_request_count);
         let client = ReqwestConnector::default().connect(&options)?;
         Ok(HttpClient::new(ConnectionPool {

@@ -56,6 +56,7 @@ cfg_if::cfg_if! {
         pub mod keys;
         #[cfg(test)]
         mod mock_store;
+        mod name_lookups;
         mod object_checks;
         mod partials;
         mod pending_uploads;
@@ -79,6 +80,7 @@ cfg_if::cfg_if! {
         mod suspension;
         mod tails;
         mod task_runtime;
+        mod temporary_credentials;
         mod time_windows;
         mod timeline_reads;
         mod upload_checksums;

@@ -19,6 +19,12 @@ impl StoreError {
         matches!(self, Self::Request { cause, .. } if find_response_body(cause).contains("Digest</Code>"))
     }
 
+    /// Returns whether the object is in an archive storage class, which refuses a GET but no HEAD.
+    pub(crate) fn is_archived_object(&self) -> bool {
+        matches!(self, Self::PermissionDenied { cause, .. }
+            if find_response_body(cause).contains("<Code>InvalidObjectState</Code>"))
+    }
+
     pub(crate) fn from_request(key: &str, cause: object_store::Error) -> Self {
         let key = key.to_owned();
         let body = find_response_body(&cause).trim();

@@ -11,7 +11,9 @@ use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 
 use crate::StoreError;
 use crate::connections::ConnectionPools;
-use crate::upload_checksums::build_client;
+use crate::name_lookups::MAX_LOOKUP_WAIT;
+use crate::temporary_credentials::add_fallback_provider;
+use crate::upload_checksums::{build_client, is_directory_bucket};
 
 /// A hung PUT of a 16 MiB segment then fails after 10 s, which leaves time for two more attempts
 /// within the 30 s upload promise.
@@ -116,7 +118,8 @@ impl StoreSettings {
                     ..BackoffConfig::default()
                 },
                 max_retries,
-                retry_timeout: self.get_timeout()?,
+                // The connect timeout includes the lookup, so a slow one needs a retry.
+                retry_timeout: self.get_timeout()? + MAX_LOOKUP_WAIT,
             });
         if let Some(endpoint) = &self.store_endpoint {
             let is_plaintext = endpoint.starts_with("http://");
@@ -148,6 +151,15 @@ impl StoreSettings {
                 let name = key.as_ref().to_uppercase();
                 return Err(to_error(&format!("{name} starts or ends with whitespace")));
             }
+        }
+        if needs_zonal_endpoint(&builder) {
+            builder = builder.with_s3_express(true);
+        }
+        if builder
+            .get_config_value(&AmazonS3ConfigKey::AccessKeyId)
+            .is_none()
+        {
+            builder = add_fallback_provider(builder, pools).map_err(|error| to_error(&error))?;
         }
         let client = build_client(builder, pools).map_err(|error| to_error(&error))?;
         Ok(Box::new(PrefixStore::new(client, prefix)))
@@ -190,10 +202,32 @@ impl StoreSettings {
     }
 }
 
+/// AWS serves a directory bucket only at its zone's endpoint. With another endpoint, the request for a
+/// session would still go to AWS.
+fn needs_zonal_endpoint(builder: &AmazonS3Builder) -> bool {
+    use AmazonS3ConfigKey::{Bucket, Endpoint, S3Endpoint};
+    let get_value = |key| builder.get_config_value(&key);
+    get_value(Bucket).is_some_and(|bucket| is_directory_bucket(&bucket))
+        && get_value(Endpoint).or(get_value(S3Endpoint)).is_none()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::RemoteStore;
+
+    #[test]
+    fn only_a_directory_bucket_of_aws_needs_its_zonal_endpoint() {
+        let create_builder = |bucket| AmazonS3Builder::new().with_bucket_name(bucket);
+        let builder = create_builder("logs--use1-az4--x-s3");
+        assert!(needs_zonal_endpoint(&builder));
+        assert!(!needs_zonal_endpoint(&create_builder("logs")));
+        for key in [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint] {
+            assert!(!needs_zonal_endpoint(
+                &builder.clone().with_config(key, "http://127.0.0.1:1")
+            ));
+        }
+    }
 
     #[test]
     fn invalid_settings_are_refused_by_name() {

@@ -324,7 +324,8 @@ impl RemoteStore {
             key: PROBES_PREFIX.to_owned(),
             timeout,
         };
-        let result = tokio::time::timeout(timeout, validation).await;
+        let lookups = &self.shared.pools.lookups;
+        let result = lookups.run_with_timeout(timeout, validation).await;
         let defects = result.map_err(to_error)??.clone().await;
         if !defects.is_empty() {
             return Err(StoreError::UnsafeStore {
@@ -471,19 +472,32 @@ impl RemoteStore {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<ObjectPart, StoreError> {
-        let get = |_| self.get_object(key, range);
+        let get = |_| self.get_object(key, GetOptions::new().with_range(range));
         (self.send_within_budget(RequestKind::Read, key, 0, get)).await
     }
 
-    async fn get_object(
-        &self,
-        key: &str,
-        range: Option<Range<u64>>,
-    ) -> Result<ObjectPart, StoreError> {
-        let path = Path::from(key);
+    /// Reads the metadata of `key`, and at most one byte. It tries a GET first, because the response
+    /// to a failed HEAD has no error code.
+    pub(crate) async fn read_header(&self, key: &str) -> Result<ObjectPart, StoreError> {
+        let get = |_| async {
+            let options = GetOptions::new();
+            match self
+                .get_object(key, options.clone().with_range(Some(0..1)))
+                .await
+            {
+                Err(error) if error.is_archived_object() => {
+                    self.get_object(key, options.with_head(true)).await
+                }
+                result => result,
+            }
+        };
+        (self.send_within_budget(RequestKind::Read, key, 0, get)).await
+    }
+
+    async fn get_object(&self, key: &str, options: GetOptions) -> Result<ObjectPart, StoreError> {
+        let (path, is_head) = (Path::from(key), options.head);
         let request = async {
             let permit = self.acquire_file_permit().await;
-            let options = GetOptions::new().with_range(range);
             Ok((permit, self.shared.backend.get_opts(&path, options).await?))
         };
         // The reply keeps its file open until the body is read.
@@ -494,7 +508,10 @@ impl RemoteStore {
             attributes: reply.attributes.clone(),
             modified_seconds: reply.meta.last_modified.timestamp(),
             version: reply.meta.version.clone(),
-            data: self.await_request(key, byte_count, reply.bytes()).await?,
+            data: match is_head {
+                true => Bytes::new(),
+                false => self.await_request(key, byte_count, reply.bytes()).await?,
+            },
         })
     }
 
@@ -606,7 +623,8 @@ impl RemoteStore {
             Some(threads) => threads.run_request(request).left_future(),
             None => request.right_future(),
         };
-        match tokio::time::timeout(timeout, request).await {
+        let lookups = &self.shared.pools.lookups;
+        match lookups.run_with_timeout(timeout, request).await {
             Ok(result) => result
                 .inspect(|_| self.shared.pools.record_success(start_time))
                 .map_err(|cause| StoreError::from_request(key, cause)),

@@ -96,7 +96,7 @@ impl RemoteStore {
 
     /// Returns `None` if `key` is absent, or the store states no time.
     async fn read_metadata(&self, key: &str) -> Result<Option<ObjectPart>, StoreError> {
-        match self.read_part(key, Some(0..1)).await {
+        match self.read_header(key).await {
             Ok(part) => Ok(Some(part).filter(|part| part.modified_seconds > 0)),
             Err(StoreError::NotFound { .. }) => Ok(None),
             Err(error) => Err(error),

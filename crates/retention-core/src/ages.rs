@@ -49,6 +49,11 @@ impl AgeSchedule {
         self.queue.get_count()
     }
 
+    /// Returns whether `timeline` will be checked.
+    pub fn is_scheduled(&self, timeline: TimelineId) -> bool {
+        self.queue.contains_key(timeline)
+    }
+
     /// Follows the catalog. Only a new policy of the cluster or a tenant visits the node's timelines.
     pub fn handle_catalog(&mut self, now: Instant, catalog: &Catalog) {
         let previous = std::mem::replace(&mut self.catalog, catalog.clone());

@@ -71,11 +71,15 @@ impl Target {
     }
 
     /// Returns `status` with a message that names this node. A broken connection is `Unavailable`.
-    pub(super) fn describe_failure(&self, status: &Status) -> Status {
+    pub(super) fn describe_failure(&self, status: &Status, transport: &Transport) -> Status {
         let address = &self.address;
         match std::error::Error::source(status) {
             Some(source) => {
-                Status::unavailable(format!("node {address}: {}", format_error_chain(source)))
+                let hint = transport.find_tls_hint(status).unwrap_or_default();
+                Status::unavailable(format!(
+                    "node {address}: {}{hint}",
+                    format_error_chain(source)
+                ))
             }
             None if is_refusal(status) => status.clone(),
             None if status.code() == Code::Unimplemented => {
@@ -170,7 +174,7 @@ impl NodeCaller {
                     if status.code() == Code::NotFound {
                         failure_code = Code::NotFound;
                     }
-                    let status = target.describe_failure(&status);
+                    let status = target.describe_failure(&status, &self.transport);
                     if is_refusal(&status) {
                         return Err(status);
                     }
@@ -310,7 +314,7 @@ impl NodeCaller {
                 Some(Err(status)) => status,
                 Some(Ok(None)) | None => Status::unavailable("the commit has no result"),
             };
-            let status = targets[index].describe_failure(&status);
+            let status = targets[index].describe_failure(&status, &self.transport);
             targets.drain(..=index);
             if has_timed_out {
                 remaining_timeout += (result_timeout + extension).saturating_sub(wait_duration);

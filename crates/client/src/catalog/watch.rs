@@ -389,7 +389,7 @@ impl Watcher {
             let start_time = Instant::now();
             let Err(mut status) = self.run_watch().await;
             if let Some(node) = self.shared.current_node.lock().take() {
-                status = node.describe_failure(&status);
+                status = node.describe_failure(&status, &self.shared.caller.transport);
                 let mut failed_addresses = self.shared.failed_addresses.lock();
                 failed_addresses.retain(|address| *address != node.address);
                 failed_addresses.push(node.address);

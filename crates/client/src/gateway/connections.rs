@@ -18,7 +18,7 @@ use walbroker_core::{Backoff, TimelineId};
 use walbroker_proto::gateway::{Failure, HEARTBEAT_INTERVAL, Reason};
 use walbroker_proto::v1::gateway_client::GatewayClient as GrpcClient;
 use walbroker_proto::v1::{DescribeTimelineRequest, PingRequest};
-use walbroker_proto::{Identity, MAX_UNREAD_STREAM_COUNT, Transport, TransportError};
+use walbroker_proto::{MAX_UNREAD_STREAM_COUNT, Transport, TransportError};
 
 use crate::ClientError;
 use crate::clock::compute_deadline;
@@ -358,17 +358,10 @@ impl Connections {
         }
     }
 
-    /// A TLS listener ends a plaintext connection, and the resulting error depends on timing.
     fn add_tls_hint(&self, status: Status) -> Failure {
-        let mut causes =
-            std::iter::successors(std::error::Error::source(&status), |cause| cause.source());
-        let may_need_tls = self.transport.get_own_identity() == Identity::Unrestricted
-            && is_connection_failure(&status)
-            && !causes.any(|cause| cause.is::<tonic::ConnectError>());
+        let hint = self.transport.find_tls_hint(&status);
         let mut failure = Failure::from(status);
-        if may_need_tls {
-            failure.message += ". If it requires TLS, set --tls-directory";
-        }
+        failure.message.extend(hint);
         failure
     }
 

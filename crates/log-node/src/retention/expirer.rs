@@ -1,5 +1,6 @@
 //! The driver of [`AgeSchedule`].
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,8 +12,10 @@ use walbroker_client::internal::{
     Clock, limit_to_checkpoints, limit_to_transaction_end, store_snapshots,
 };
 use walbroker_core::TimelineId;
+use walbroker_health::Cause;
 use walbroker_log_node_core::LogNode;
-use walbroker_retention_core::{AgeCheck, AgeSchedule};
+use walbroker_retention_core::{AgeCheck, AgeSchedule, ExpiryFailures};
+use walbroker_service::ProcessHealth;
 
 use super::Retention;
 
@@ -33,8 +36,8 @@ pub(super) struct Round {
     /// Each raises its timeline's `archive_start_lsn`.
     pub(super) expiries: Vec<Expiry>,
     checks: Vec<AgeCheck>,
-    /// The timelines about which the store or the page server gave no answer.
-    pub(super) failed_timelines: Vec<TimelineId>,
+    /// The timelines about which the store or the page server gave no answer, with the error.
+    pub(super) failed_timelines: BTreeMap<TimelineId, String>,
     /// Those whose replica may lack uploads, of which it can learn without an event.
     pub(super) unverified_timelines: Vec<TimelineId>,
 }
@@ -44,9 +47,11 @@ impl Retention {
     pub(super) async fn expire_by_age(
         self,
         mut archived_timelines: mpsc::UnboundedReceiver<TimelineId>,
+        health: ProcessHealth,
     ) -> Option<()> {
         let (clock, mut schedule, mut version) =
             (Clock::start(), AgeSchedule::new(self.node), None);
+        let mut failures = ExpiryFailures::default();
         loop {
             let (now, catalog) = (clock.now(), self.catalog.get_catalog());
             if version.replace(catalog.get_version()) != Some(catalog.get_version()) {
@@ -60,12 +65,17 @@ impl Retention {
             while let Ok(timeline) = archived_timelines.try_recv() {
                 schedule.handle_progress(now, timeline);
             }
+            failures.retain_timelines(|timeline| schedule.is_scheduled(timeline));
+            health.set_condition(Cause::ExpiryStalled, failures.describe_stall());
             let timelines = schedule.take_due_timelines(now, MAX_TIMELINES_PER_ROUND);
             if timelines.is_empty() {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 continue;
             }
-            let result = self.run_round(&catalog, timelines.clone()).await;
+            let record_check = |timeline, error| failures.record_check(now, timeline, error);
+            let result = self
+                .run_round(&catalog, timelines.clone(), record_check)
+                .await;
             let delays = result.unwrap_or_else(|error| {
                 tracing::warn!(error = format!("{error:#}"), "cannot expire log by age");
                 timelines
@@ -84,7 +94,9 @@ impl Retention {
         &self,
         catalog: &Catalog,
         timelines: Vec<(TimelineSpec, Duration)>,
+        mut record_check: impl FnMut(TimelineId, Option<String>),
     ) -> anyhow::Result<Vec<(TimelineId, Duration)>> {
+        let checked_timelines = Vec::from_iter(timelines.iter().map(|(spec, _)| spec.id));
         let mut round = self.check_timelines(catalog, timelines).await?;
         let expiries = std::mem::take(&mut round.expiries);
         for (timeline, result) in
@@ -94,13 +106,16 @@ impl Retention {
                 Ok(expiry) => round.expiries.push(expiry),
                 Err(error) => {
                     tracing::info!(%error, "an expiry waits for a page snapshot");
-                    round.failed_timelines.push(timeline);
+                    round.failed_timelines.insert(timeline, error.to_string());
                 }
             }
         }
-        if let Some(timeline) = round.failed_timelines.first() {
+        if let Some((timeline, error)) = round.failed_timelines.first_key_value() {
             let count = round.failed_timelines.len();
-            tracing::warn!(%timeline, count, "cannot expire log: the store or a page server does not answer");
+            tracing::warn!(%timeline, count, error, "cannot expire log");
+        }
+        for timeline in checked_timelines {
+            record_check(timeline, round.failed_timelines.get(&timeline).cloned());
         }
         if !round.expiries.is_empty() {
             let changes = round.expiries.into_iter().map(Change::ExpireLog);
@@ -112,7 +127,7 @@ impl Retention {
         let find_delay = |check: &AgeCheck| Some((check.spec.id, check.get_next_delay(&catalog)?));
         let retries = round
             .failed_timelines
-            .iter()
+            .keys()
             .chain(&round.unverified_timelines)
             .map(|&timeline| (timeline, RETRY_DELAY));
         Ok(round
@@ -179,8 +194,10 @@ impl Retention {
             .await;
         let mut old_timelines = Vec::new();
         for (check, progress, result) in results {
-            if result.is_err() {
-                round.failed_timelines.push(check.spec.id);
+            if let Err(error) = result {
+                round
+                    .failed_timelines
+                    .insert(check.spec.id, format!("{error:#}"));
                 continue;
             }
             if check.has_old_segment(catalog) {
@@ -200,7 +217,10 @@ impl Retention {
                     let is_higher = expiry.lsn > catalog.get_archive_start_lsn(&check.spec);
                     round.expiries.extend(is_higher.then_some(expiry));
                 }
-                None => round.failed_timelines.push(check.spec.id),
+                None => {
+                    let error = "its page server reports no checkpoint".to_owned();
+                    round.failed_timelines.insert(check.spec.id, error);
+                }
             }
         }
         Ok(round)

@@ -13,6 +13,7 @@ use walbroker_log_node_core::{Event, LogNode};
 use walbroker_proto::Transport;
 use walbroker_proto::v1::retention_server::RetentionServer;
 use walbroker_remote_store::CatalogClient;
+use walbroker_service::ProcessHealth;
 
 use self::commit_times::{TimeMessage, read_clocks, record_commit_times};
 use self::service::RetentionService;
@@ -49,6 +50,7 @@ impl RetentionHooks {
         catalog: CatalogClient,
         transport: Transport,
         shutdown: CancellationToken,
+        health: ProcessHealth,
     ) -> (Self, RetentionServer<RetentionService>, JoinHandle<()>) {
         let (queries, query_receiver) = NodeQueries::create_channel(Self::MAX_QUERY_COUNT);
         let (archived_timelines, timeline_receiver) = mpsc::unbounded_channel();
@@ -62,7 +64,7 @@ impl RetentionHooks {
             queries,
             times: times.clone(),
         };
-        let expirer = retention.clone().expire_by_age(timeline_receiver);
+        let expirer = retention.clone().expire_by_age(timeline_receiver, health);
         let hooks = Self {
             queries: retention.queries.clone(),
             query_receiver,

@@ -107,7 +107,7 @@ impl Retention {
         let round = round.map_err(convert_error)?;
         let unchecked_timelines = round
             .failed_timelines
-            .iter()
+            .keys()
             .chain(&round.unverified_timelines)
             .chain(&lagging_timelines);
         let mut response = PreviewPolicyResponse {

@@ -58,6 +58,7 @@ pub use memory_queue::MemoryQueue;
 #[cfg(feature = "server")]
 pub use message_stream::{SessionRequests, create_stream_response};
 pub use peer_check::{CheckedStream, PeerCheck};
+pub use resolver::resolve_name;
 pub use revocation_list::{KeyHash, REVOCATION_FILE};
 #[cfg(feature = "server")]
 pub use routes::{DeferredRoutes, GrpcService, Routes};
@@ -270,6 +271,16 @@ impl Transport {
             Identity::Admin | Identity::Unrestricted => Ok(()),
             identity => Err(TransportError::NotAdministrator(identity)),
         }
+    }
+
+    /// Returns what to append to the message of a call that may have failed with `status` for lack of TLS.
+    /// A TLS listener ends a plaintext connection, and the resulting error depends on timing.
+    pub fn find_tls_hint(&self, status: &tonic::Status) -> Option<&'static str> {
+        let mut causes = iter::successors(status.source(), |&cause| cause.source());
+        let was_connected =
+            status.source().is_some() && !causes.any(|cause| cause.is::<tonic::ConnectError>());
+        (self.credentials.is_none() && was_connected)
+            .then_some(". If it requires TLS, set --tls-directory")
     }
 
     /// Connects to `address` (`host:port`). With TLS, its certificate must name `server`.

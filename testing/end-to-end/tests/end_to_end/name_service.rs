@@ -9,12 +9,11 @@ use walbroker_core::NodeId;
 use walbroker_harness::store_service::{StoreService, StoreServiceSettings};
 use walbroker_local_cluster::{NodeName, set_store_credentials};
 
-use crate::support::{
-    TestCluster, build_command, collect_output, expect_failure, expect_success, wait_until,
-};
+use crate::support::{TestCluster, build_command, collect_output, expect_success, wait_until};
 
 const GATEWAY: NodeName = NodeName::Gateway(NodeId(1));
-const ISOLATION_MESSAGE: &str = "the gateway reaches no log node";
+/// Within this time, a gateway notices that it reaches no log node.
+const ISOLATION_DELAY: Duration = Duration::from_secs(2);
 
 /// A cluster whose gateway has the library `name_service/preload.rs`.
 struct Fixture {
@@ -73,29 +72,29 @@ impl Fixture {
         command
     }
 
-    async fn is_gateway_isolated(&self) -> bool {
-        let output = collect_output(self.build_append("3s"), b"").await;
-        String::from_utf8_lossy(&output.stderr).contains(ISOLATION_MESSAGE)
+    /// Appends after each log node's crash, since the gateway probes only one node.
+    async fn append_beside_each_crash(&mut self, fault: &str) {
+        for name in (1..=3).map(|id| NodeName::LogNode(NodeId(id))) {
+            wait_until("the fleet is healthy", async || {
+                let status = self.cluster.build_command(&["status", "--check"]);
+                collect_output(status, b"").await.status.success()
+            })
+            .await;
+            expect_success(self.build_append("90s"), b"").await;
+            self.set_fault(fault);
+            self.cluster.get_node_mut(name).kill_process().unwrap();
+            tokio::time::sleep(ISOLATION_DELAY).await;
+            expect_success(self.build_append("90s"), b"").await;
+            self.set_fault("");
+            self.cluster.start_node(name).await.unwrap();
+        }
     }
 }
 
 #[tokio::test]
-async fn known_issue_one_crash_isolates_a_gateway_during_a_name_service_outage() {
+async fn one_crash_isolates_no_gateway_during_a_name_service_outage() {
     let mut fixture = Fixture::start().await;
-    // Only the crash of the node that the gateway probes has that effect.
-    let mut names = (1..=3).cycle().map(|id| NodeName::LogNode(NodeId(id)));
-    wait_until("one crash isolates the gateway", async || {
-        let name = names.next().unwrap();
-        expect_success(fixture.build_append("90s"), b"").await;
-        fixture.set_fault("outage");
-        fixture.cluster.get_node_mut(name).kill_process().unwrap();
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        let is_isolated = fixture.is_gateway_isolated().await;
-        fixture.set_fault("");
-        fixture.cluster.start_node(name).await.unwrap();
-        is_isolated
-    })
-    .await;
+    fixture.append_beside_each_crash("outage").await;
 }
 
 #[tokio::test]
@@ -109,7 +108,7 @@ async fn gateway_connects_while_lookups_take_5_s() {
 }
 
 #[tokio::test]
-async fn known_issue_store_is_unreachable_while_lookups_take_5_s() {
+async fn store_is_reachable_while_lookups_take_5_s() {
     let fixture = Fixture::start().await;
     let service =
         StoreService::start(StoreServiceSettings::new(fixture.cluster.get_directory())).unwrap();
@@ -127,7 +126,5 @@ async fn known_issue_store_is_unreachable_while_lookups_take_5_s() {
         command
     };
     fixture.set_fault("delay");
-    expect_failure(build_creation(), "error: ").await;
-    fixture.set_fault("");
     expect_success(build_creation(), b"").await;
 }

@@ -599,6 +599,15 @@ async fn read_access_to_the_store_allows_writing_but_no_catalog_change() {
 }
 
 #[tokio::test]
+async fn client_without_tls_is_told_to_set_its_directory() {
+    let (cluster, _admin) = start_cluster(false).await;
+    let address = cluster.get_node(NodeName::LogNode(NodeId(1))).address;
+    let arguments = ["node", "list", &format!("--nodes={address}")];
+    let command = build_command(cluster.get_directory(), &arguments);
+    expect_failure(command, "If it requires TLS, set --tls-directory").await;
+}
+
+#[tokio::test]
 async fn nodes_refuse_to_listen_beyond_loopback_without_tls() {
     let mut cluster = TestCluster::create(|_| {}).await;
     for node in cluster.iter_nodes_mut() {

@@ -36,6 +36,8 @@ pub enum StoreFault {
     LatePut(#[serde(with = "humantime_serde")] Duration),
     /// Answers a GET with `NoSuchKey`, even if the object exists.
     FalseAbsence,
+    /// Answers a GET of an object with `InvalidObjectState`, as an archive storage class does. A HEAD works.
+    ArchivedObject,
     /// Lets a conditional PUT overwrite, as a store without conditional writes does.
     IgnoredCondition,
     /// Tests the condition of a PUT on its arrival, and stores the object this much later.
@@ -57,7 +59,9 @@ impl StoreFault {
             | Self::NonAtomicCreate(_)
             | Self::IgnoredCrc
             | Self::IgnoredChecksums => method == RequestMethod::Put,
-            Self::FalseAbsence | Self::CorruptFirstGet => method == RequestMethod::Get,
+            Self::FalseAbsence | Self::ArchivedObject | Self::CorruptFirstGet => {
+                method == RequestMethod::Get
+            }
             Self::BrokenBody => matches!(method, RequestMethod::Put | RequestMethod::Get),
         }
     }

@@ -17,8 +17,8 @@ use s3s::auth::{S3Auth, SecretKey};
 use s3s::crypto::{Checksum, Crc64Nvme, Md5};
 use s3s::dto::{
     CommonPrefix, DeleteObjectInput, DeleteObjectOutput, ETag, GetObjectInput, GetObjectOutput,
-    ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput, PutObjectOutput,
-    StreamingBlob,
+    HeadObjectInput, HeadObjectOutput, ListObjectsV2Input, ListObjectsV2Output, Object,
+    PutObjectInput, PutObjectOutput, StreamingBlob,
 };
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::Instant;
@@ -27,7 +27,7 @@ use walbroker_service::{find_memory_limit, get_monotonic_nanos};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::faults::FaultTable;
-use super::objects::ObjectTable;
+use super::objects::{ObjectTable, StoredObject};
 use super::record::RequestLog;
 use super::{
     BUCKET, RequestMethod, RequestOutcome, RequestRecord, StoreFault, StoreLatency,
@@ -222,13 +222,33 @@ impl Exchange {
         })
     }
 
-    fn get_object(&mut self, input: &GetObjectInput) -> S3Result<GetObjectOutput> {
-        let object = self.state.objects.get_object(&input.key);
+    fn find_object(&mut self) -> S3Result<Arc<StoredObject>> {
+        let object = self.state.objects.get_object(&self.record.key);
         let Some(object) = object.filter(|_| self.record.fault != Some(StoreFault::FalseAbsence))
         else {
             self.record.outcome = RequestOutcome::NotFound;
             return Err(s3_error!(NoSuchKey));
         };
+        Ok(object)
+    }
+
+    fn head_object(&mut self) -> S3Result<HeadObjectOutput> {
+        let object = self.find_object()?;
+        self.record.outcome = RequestOutcome::Succeeded;
+        Ok(HeadObjectOutput {
+            content_length: Some(object.byte_count as i64),
+            e_tag: Some(format_etag(object.content_hash)),
+            metadata: object.metadata.clone(),
+            last_modified: Some((object.creation_time - self.state.clock_lag).into()),
+            ..HeadObjectOutput::default()
+        })
+    }
+
+    fn get_object(&mut self, input: &GetObjectInput) -> S3Result<GetObjectOutput> {
+        let object = self.find_object()?;
+        if self.record.fault == Some(StoreFault::ArchivedObject) {
+            return Err(s3_error!(InvalidObjectState));
+        }
         let requested = input
             .range
             .map(|range| range.check(object.byte_count))
@@ -429,6 +449,18 @@ impl S3 for Handler {
         .run_operation(move |exchange| exchange.get_object(&request.input))
         .await
         .map(S3Response::new)
+    }
+
+    /// It counts as a GET in faults and records.
+    async fn head_object(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> S3Result<S3Response<HeadObjectOutput>> {
+        let HeadObjectInput { bucket, key, .. } = &request.input;
+        self.begin_exchange(&request, RequestMethod::Get, bucket, key)?
+            .run_operation(Exchange::head_object)
+            .await
+            .map(S3Response::new)
     }
 
     async fn list_objects_v2(

@@ -8,7 +8,7 @@ use walbroker_remote_store::keys::{format_batch_key, format_partial_prefix};
 
 use super::branches::create_parent;
 use super::recovery::*;
-use super::retention::{build_segment_fault, start_on_service, to_lsn};
+use super::retention::{start_on_service, to_lsn};
 use super::verification::expect_problem;
 use super::*;
 
@@ -174,52 +174,30 @@ async fn verification_adds_checksums_to_the_segment_of_a_fork_in_one_run() {
 
 /// An archive storage class refuses GET, and answers HEAD, LIST and DELETE.
 #[tokio::test]
-async fn known_issue_segments_that_refuse_a_get_never_expire_by_age() {
+async fn segments_in_an_archive_storage_class_expire_by_age() {
     let (_cluster, client, service) = start_on_service(3).await;
-    let mut timelines = Vec::new();
-    for _ in 0..2 {
-        let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
-        log.extend_to(&client, 4).await;
-        let spec = client.find_timeline(log.timeline).await.unwrap();
-        wait_until("every replica has trimmed the segments", async || {
-            let mut states = client.get_reader().get_replica_states([spec]);
-            let (_, states) = states.next().await.unwrap();
-            (states.into_iter())
-                .all(|(_, state)| state.is_ok_and(|it| it.progress.start_lsn == to_lsn(4)))
-        })
-        .await;
-        timelines.push(log.timeline);
-    }
-    let (archived, control) = (timelines[0], timelines[1]);
-    let fault = service.add_fault(FaultRule {
-        key_prefix: format_segment_prefix(archived),
-        ..build_segment_fault(StoreFault::Refusal, vec![RequestMethod::Get])
-    });
-    for timeline in timelines {
-        let policy = RetentionPolicy {
-            max_age_seconds: Some(1),
-        };
-        let scope = RetentionScope::Timeline(timeline);
-        (client.set_retention_policy(scope, Some(policy)).await).unwrap();
-    }
-    let has_expired = async |timeline| {
-        client.get_catalog_client().refresh_catalog().await.unwrap();
-        client.get_archive_start_lsn(timeline).await.unwrap() > Lsn(0)
-    };
-    let mut refusal_count = 0;
-    wait_until("only the other timeline expires", async || {
-        assert!(
-            !has_expired(archived).await,
-            "known issue no longer shows: remove it from docs/known-issues.md and invert this test"
-        );
-        let records = service.take_records();
-        refusal_count += records.iter().filter(|it| it.fault.is_some()).count();
-        refusal_count > 0 && has_expired(control).await
+    let mut log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
+    log.extend_to(&client, 4).await;
+    let spec = client.find_timeline(log.timeline).await.unwrap();
+    wait_until("every replica has trimmed the segments", async || {
+        let mut states = client.get_reader().get_replica_states([spec]);
+        let (_, states) = states.next().await.unwrap();
+        (states.into_iter())
+            .all(|(_, state)| state.is_ok_and(|it| it.progress.start_lsn == to_lsn(4)))
     })
     .await;
-    service.remove_fault(fault);
-    wait_until("readable segments expire", async || {
-        has_expired(archived).await
+    service.add_fault(FaultRule {
+        key_prefix: format_segment_prefix(spec.id),
+        ..FaultRule::new(StoreFault::ArchivedObject)
+    });
+    let policy = RetentionPolicy {
+        max_age_seconds: Some(1),
+    };
+    let scope = RetentionScope::Timeline(spec.id);
+    (client.set_retention_policy(scope, Some(policy)).await).unwrap();
+    wait_until("the segments expire", async || {
+        client.get_catalog_client().refresh_catalog().await.unwrap();
+        client.get_archive_start_lsn(spec.id).await.unwrap() > Lsn(0)
     })
     .await;
 }
