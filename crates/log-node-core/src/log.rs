@@ -109,11 +109,14 @@ impl Log {
         self.retained_lsn..self.start_lsn
     }
 
-    /// Returns the offloaded bytes that follow the extents.
-    pub(super) fn find_partial_range(&self) -> Option<Range<Lsn>> {
-        let last_extent = self.extents.last();
-        let start_lsn = last_extent.map_or(self.retained_lsn, |extent| extent.range.end);
-        Some(start_lsn..self.start_lsn).filter(|range| !range.is_empty())
+    /// Returns the offloaded bytes that follow the extents. An empty range is at the disk's first byte
+    /// only without extents, whose bytes no peer can read.
+    pub(super) fn get_partial_range(&self) -> Range<Lsn> {
+        match self.extents.last() {
+            None => self.get_offloaded_range(),
+            Some(last) if last.range.end < self.start_lsn => last.range.end..self.start_lsn,
+            Some(_) => Range::default(),
+        }
     }
 
     pub(super) fn get_flush_lsn(&self) -> Lsn {

@@ -174,7 +174,8 @@ pub struct ReplicaState {
     /// The unverified replica has a damaged or new disk without any byte, and no verified peer has answered it.
     #[serde(skip)]
     pub is_empty_after_loss: bool,
-    /// The replica reads the bytes from here to `partial_end_lsn` from partial segments.
+    /// The replica reads the bytes from here to `partial_end_lsn` from partial segments. If the two
+    /// are equal, it reads the earlier bytes of their segment from that uploaded segment.
     #[serde(skip)]
     pub partial_start_lsn: Lsn,
     #[serde(skip)]
@@ -197,6 +198,14 @@ pub struct ReplicaState {
 }
 
 impl ReplicaState {
+    /// Returns the untrimmed bytes that the replica has left to objects which every member can read.
+    pub fn get_freed_range(&self) -> std::ops::Range<Lsn> {
+        match self.partial_start_lsn < self.partial_end_lsn {
+            true => self.partial_start_lsn..self.partial_end_lsn,
+            false => self.progress.start_lsn..self.partial_end_lsn,
+        }
+    }
+
     /// Returns the rank of the replica's log.
     pub fn get_position(&self) -> LogPosition {
         self.history.get_position(self.progress.flush_lsn)

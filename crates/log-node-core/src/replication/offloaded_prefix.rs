@@ -58,7 +58,7 @@ impl Replica {
         if std::mem::replace(&mut prefixes.end_lsn, end_lsn) != end_lsn {
             prefixes.disk_lsns.clear();
         }
-        let is_offloaded = (state.partial_start_lsn..state.partial_end_lsn).contains(&end_lsn);
+        let is_offloaded = state.get_freed_range().contains(&end_lsn);
         let disk_lsn = if is_offloaded {
             state.partial_end_lsn
         } else if state.progress.flush_lsn <= end_lsn {

@@ -38,7 +38,7 @@ impl Replica {
     }
 
     pub(crate) fn build_state(&self, context: &Context) -> ReplicaState {
-        let partial_range = self.log.find_partial_range().unwrap_or_default();
+        let partial_range = self.log.get_partial_range();
         ReplicaState {
             progress: self.build_progress(),
             membership_version: self.spec.membership.version,

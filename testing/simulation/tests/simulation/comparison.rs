@@ -608,7 +608,7 @@ fn replica_with_a_suspended_store_keeps_its_segment_and_catches_up() {
 }
 
 #[test]
-fn known_issue_catch_up_needs_the_store_for_offloaded_bytes_of_an_uploaded_segment() {
+fn catch_up_needs_no_store_for_offloaded_bytes_of_an_uploaded_segment() {
     let is_blocked_at = |end_lsn: Lsn| {
         let mut simulation = start_small_disks(1500);
         simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
@@ -631,8 +631,5 @@ fn known_issue_catch_up_needs_the_store_for_offloaded_bytes_of_an_uploaded_segme
         is_blocked
     };
     assert!(!is_blocked_at(Lsn(SEGMENT_BYTES - 20)));
-    assert!(
-        is_blocked_at(Lsn(SEGMENT_BYTES + 20)),
-        "known issue no longer shows: a replica passes the offloaded bytes of an uploaded segment without the store; remove it from docs/known-issues.md and invert this test"
-    );
+    assert!(!is_blocked_at(Lsn(SEGMENT_BYTES + 20)));
 }
