@@ -6,6 +6,11 @@
 
 **Cause.** With two excluded peers, `Exclusion::find` returns `None`. `create_idle_replica` takes that for no due state transfer, and `add_replica` discards the group's. The survivor cannot repeat it with an unverified peer.
 
-**Open.** A replica may join only if it has the group's state transfer, or that node is no longer excluded. By reading, `may_hibernate` has the same mistake.
+**Fix.** While both nodes of a group's state transfer are excluded, only a replica with that state transfer joins the group. A timeline that is created during that exclusion inherits it, whether or not
+the third member is excluded too. Any other replica stays awake, which also corrects `may_hibernate`.
 
-**Test.** `known_issue_creation_beside_two_excluded_members_discards_the_state_transfer`.
+**Wrong guess.** At first any state transfer counted whose node was still excluded. Nine seeds of the simulation then had a replica that never hibernated: after a move, a group's state transfer can name a dead former member.
+
+**Cost.** Such a replica stays awake until one of its peers returns.
+
+**Test.** `creation_beside_two_excluded_members_keeps_the_state_transfer`.

@@ -316,35 +316,32 @@ fn idle_timeline_of_a_directed_test_hibernates_as_in_production() {
     simulation.check_convergence();
 }
 
+/// Returns the fleet, in which the first node has lost its disk beside a dead second one. Both are excluded.
+fn exclude_two_members() -> IdleFleet {
+    let mut fleet = IdleFleet::start(0);
+    let (simulation, [wiped, dead, _]) = (&mut fleet.simulation, fleet.nodes);
+    // Its member reports the second exclusion.
+    simulation.create_timeline([wiped, SPARE_NODE, LOG_NODES[4]], Lsn(0));
+    simulation.run_seconds(5);
+    simulation.stop_node(dead, Shutdown::Crash);
+    simulation.run_seconds(2 * ABSENCE_SECONDS);
+    assert!(simulation.lose_disk(wiped, DiskLoss::Wipe));
+    simulation.run_seconds(2 * ABSENCE_SECONDS);
+    for node in [wiped, dead] {
+        let generation = simulation.get_quorum_generation(node);
+        assert_eq!(generation.get_exclusion_epoch(), 1);
+    }
+    fleet
+}
+
 #[test]
-fn known_issue_creation_beside_two_excluded_members_discards_the_state_transfer() {
-    let is_rebuilt = |has_creation: bool| {
-        let mut fleet = IdleFleet::start(0);
-        let (simulation, [wiped, dead, _]) = (&mut fleet.simulation, fleet.nodes);
-        // Its member reports the second exclusion.
-        simulation.create_timeline([wiped, SPARE_NODE, LOG_NODES[4]], Lsn(0));
-        simulation.run_seconds(5);
-        simulation.stop_node(dead, Shutdown::Crash);
-        simulation.run_seconds(2 * ABSENCE_SECONDS);
-        assert!(simulation.lose_disk(wiped, DiskLoss::Wipe));
-        simulation.run_seconds(2 * ABSENCE_SECONDS);
-        for node in [wiped, dead] {
-            let generation = simulation.get_quorum_generation(node);
-            assert_eq!(generation.get_exclusion_epoch(), 1);
-        }
-        if has_creation {
-            simulation.create_timeline(MEMBERS, Lsn(0));
-        }
-        simulation.run_seconds(2);
-        simulation.start_node(wiped);
-        simulation.run_seconds(60);
-        let progress = simulation.get_progress(wiped, fleet.timelines[0]);
-        fleet.check_recovery();
-        progress.unwrap().is_verified
-    };
-    assert!(is_rebuilt(false));
-    assert!(
-        !is_rebuilt(true),
-        "known issue no longer shows: a creation keeps the group's state transfer; remove it from docs/known-issues.md and invert this test"
-    );
+fn creation_beside_two_excluded_members_keeps_the_state_transfer() {
+    let mut fleet = exclude_two_members();
+    let timeline = fleet.simulation.create_timeline(MEMBERS, Lsn(0));
+    fleet.timelines.push(timeline);
+    fleet.simulation.run_seconds(2);
+    fleet.simulation.start_node(fleet.nodes[0]);
+    fleet.wait_for_verification(60, &[fleet.nodes[0]]);
+    fleet.commit_everywhere();
+    fleet.check_recovery();
 }

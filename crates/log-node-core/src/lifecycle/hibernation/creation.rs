@@ -17,7 +17,10 @@ impl LogNode {
     /// With `is_unverified`, the caller then marks every group, and the replica shares that status.
     pub(crate) fn create_idle_replica(&mut self, spec: &TimelineSpec, is_unverified: bool) -> bool {
         let (context, membership) = (&mut self.context, &spec.membership);
-        let exclusion = context.find_exclusion(membership);
+        let exclusion = (context.find_exclusion(membership)).or_else(|| {
+            self.hibernating
+                .find_irreplaceable_state_transfer(context, membership)
+        });
         let state_transfer = exclusion.filter(|&exclusion| context.may_inherit(spec, exclusion));
         // The group would forget its own state transfer, or never complete one beside new replicas.
         let may_join = state_transfer == exclusion

@@ -57,7 +57,7 @@ impl LogNode {
         };
         let idle_replicas = self.replicas.iter_quiescent(slice).filter(|replica| {
             replica.is_idle(self.context.now, delay)
-                && (replica.has_held_segment(&self.context) || replica.may_hibernate(&self.context))
+                && (replica.has_held_segment(&self.context) || self.may_join_group(replica))
         });
         let entries =
             idle_replicas.map(|replica| (replica.spec.id, replica.has_held_segment(&self.context)));
@@ -69,6 +69,19 @@ impl LogNode {
                 self.hibernate_replica(timeline);
             }
         }
+    }
+
+    /// A group forgets a state transfer that a joining replica lacks.
+    fn may_join_group(&self, replica: &Replica) -> bool {
+        let (context, membership) = (&self.context, &replica.spec.membership);
+        let is_completed = |required| {
+            (replica.get_completed_state_transfer()).is_some_and(|own| own.has_same_epoch(required))
+        };
+        replica.may_hibernate(context)
+            && (self
+                .hibernating
+                .find_irreplaceable_state_transfer(context, membership))
+            .is_none_or(is_completed)
     }
 
     /// Wakes the replica that `body` is for, and returns whether the request still needs handling.

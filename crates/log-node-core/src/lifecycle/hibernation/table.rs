@@ -149,6 +149,26 @@ impl HibernationTable {
         group.status.get_state_transfer()
     }
 
+    /// Like [`Self::find_state_transfer`], while its exclusion lasts and its partner is excluded too.
+    /// No state transfer is due then, and the group could not repeat this one.
+    pub(super) fn find_irreplaceable_state_transfer(
+        &self,
+        context: &Context,
+        membership: &Membership,
+    ) -> Option<Exclusion> {
+        let state_transfer = self.find_state_transfer(membership)?;
+        let generation = context.get_generation(state_transfer.node);
+        // One from before a move can name a former member.
+        let is_excluded_member =
+            |node| membership.contains(node) && context.get_generation(node).is_excluded();
+        Some(state_transfer.extend_to(generation)).filter(|extended| {
+            extended.generation == generation
+                && [extended.node, extended.partner]
+                    .into_iter()
+                    .all(is_excluded_member)
+        })
+    }
+
     pub(crate) fn list_group_summaries(&self) -> Vec<GroupSummary> {
         let summarize_group = |(&members, group): (&GroupKey, &Group)| {
             Some(GroupSummary {
