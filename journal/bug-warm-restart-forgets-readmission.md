@@ -6,6 +6,15 @@
 
 **Cause.** `Readmission::confirmations` exists only in memory, so `restore_admission` starts without any.
 
-**Open.** The confirmations must be stored with the node's metadata while the catalog lacks the epoch, which changes a stored format.
+**Fix.** The node keeps the confirmations in `readmission.json`. Each names the peer's disk generation and this node's generation, so an old file admits nothing falsely. The write follows that of the node's
+metadata: a peer's status comes after the generations that it knows, and one of those may void another peer's confirmation.
 
-**Test.** `known_issue_warm_restart_forgets_a_readmission_without_the_store`.
+| Option | Verdict |
+|---|---|
+| A field of the node's metadata | Rejected on paper. It needs a format level, so the fix would wait for `cluster upgrade`. |
+| Raise `catalog_epoch` once all peers have confirmed | Rejected on paper. It would admit the replicas of later timelines with other peers, and a fleet with one dead node would never get there. |
+| **A file that 0.6.0 ignores** | Built. |
+
+**Cost.** A few synced writes of a small file for each return. Nothing waits for them, so a crash within that time equals one before the return.
+
+**Tests.** `warm_restart_keeps_a_readmission_without_the_store`, `confirmations_are_restored_only_for_their_node`.

@@ -8,6 +8,7 @@ use walbroker_catalog::ConsumerSpec;
 use walbroker_core::partial_segments::{ArchiveMode, ArchiveOutcome};
 use walbroker_core::progress::{NodeLoad, Progress};
 use walbroker_core::protocol::Alarm;
+use walbroker_core::rules::Confirmations;
 use walbroker_core::storage::TailId;
 use walbroker_core::store_verification::ObjectDigest;
 use walbroker_core::{
@@ -134,6 +135,9 @@ pub enum Action {
     ExcludeNodes(Vec<(NodeId, Generation)>),
     /// Like `ExcludeNodes`, with [`walbroker_catalog::AdmissionChange::Admit`] for this node.
     AdmitNode(Generation),
+    /// Keep the value on the disk for [`super::LogNode::restore_confirmations`]. Without it, a restart
+    /// needs the catalog or all peers again.
+    StoreConfirmations(Confirmations),
     /// Close these incoming sessions and all outgoing ones, which the node has already forgotten.
     /// Open new ones with [`super::LogNode::get_session_options`].
     ReopenSessions(Vec<SessionId>),

@@ -17,6 +17,7 @@ use walbroker_client::progress::{Participant, ProgressClient, Reporter};
 use walbroker_core::NodeId;
 use walbroker_core::progress::{NodeRole, Progress};
 use walbroker_core::protocol::{Request, SessionRole};
+use walbroker_core::rules::Confirmations;
 use walbroker_core::{Instant, TimelineId};
 use walbroker_log_node_core::{
     Action, Completion, Event, LogNode, NodeIdentity, SessionId, TICK_INTERVAL,
@@ -32,6 +33,7 @@ use crate::health::HealthHooks;
 use crate::metrics::Metrics;
 use crate::queries::{NodeQueries, Query};
 use crate::read_ahead::Prefetcher;
+use crate::readmission_file::ReadmissionFile;
 use crate::removed_disk::{NodeRemoved, is_node_removed};
 use crate::retention::RetentionHooks;
 use crate::segment_scrubber::SegmentScrubber;
@@ -65,6 +67,7 @@ pub(crate) struct EventLoop {
     digests: Arc<RunningDigests>,
     storage: Storage,
     cache_directory: std::path::PathBuf,
+    confirmations: watch::Sender<Confirmations>,
     tasks: JoinSet<Vec<Completion>>,
     read_batch: ReadBatch,
     prefetcher: Prefetcher,
@@ -109,6 +112,8 @@ impl EventLoop {
         node.set_trusted_tenants(settings.trusted_tenants.clone().unwrap_or_default());
         node.set_tenant_limits(settings.tenant_rate_limit.clone().unwrap_or_default());
         node.set_memory_budget(context.transport.get_memory_budget().clone());
+        let readmission_file = ReadmissionFile::new(&settings.data_directory, identity);
+        node.restore_confirmations(readmission_file.load_confirmations()?);
         let options = node.get_session_options();
         let reporter = Some(Reporter {
             node: id,
@@ -139,6 +144,7 @@ impl EventLoop {
             )?
             .with_any_consumer_incarnation(),
             cache_directory: get_cache_directory(settings),
+            confirmations: readmission_file.start_writer(),
             storage: Storage::new(
                 identity,
                 disk.reader.clone(),
@@ -447,6 +453,7 @@ impl EventLoop {
             Action::AdmitNode(generation) => {
                 self.start_task_on(&Handle::current(), |storage| storage.admit_node(generation))
             }
+            Action::StoreConfirmations(value) => _ = self.confirmations.send_replace(value),
             Action::ReopenSessions(sessions) => {
                 tracing::info!("returning from an exclusion");
                 sessions

@@ -44,6 +44,7 @@ pub(crate) struct Disk {
     pub(crate) is_torn: bool,
     /// The generation in the manifest.
     pub(crate) generation: Generation,
+    pub(crate) confirmations: walbroker_core::rules::Confirmations,
     pub(crate) history: RegistrationHistory,
     /// The machine's address, unless it is the registered one.
     pub(crate) address: Option<String>,

@@ -21,7 +21,7 @@ pub use disk_budget::{
 pub use exclusion::{Exclusion, PeerStateTransfer};
 pub use group::{Digest, GroupStatus, ReplicaGroup};
 pub use lease::{HolderStatus, LeaseGrantor};
-pub use readmission::Readmission;
+pub use readmission::{Confirmations, Readmission};
 pub use reconciliation::{Reconciliation, UnverifiedCause};
 pub use retention::compute_trim_lsn;
 pub use seal::check_term;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Generation, Membership, NodeId};
 
 /// What a returning node knows about who has stored the generation that ends its exclusion.
@@ -14,10 +16,14 @@ use crate::{Generation, Membership, NodeId};
 pub struct Readmission {
     /// This node's exclusion epoch in the newest catalog whose generations it has stored.
     pub catalog_epoch: u32,
-    confirmations: BTreeMap<NodeId, Confirmation>,
+    pub confirmations: Confirmations,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// The last confirmation of each peer. It names both disks' generations, so an outdated one matches nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Confirmations(BTreeMap<NodeId, Confirmation>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Confirmation {
     peer_disk: Generation,
     stored: Generation,
@@ -32,8 +38,7 @@ impl Readmission {
         stored: Generation,
     ) {
         let peer_disk = peer_generation.get_disk_generation();
-        self.confirmations
-            .insert(peer, Confirmation { peer_disk, stored });
+        (self.confirmations.0).insert(peer, Confirmation { peer_disk, stored });
     }
 
     /// Returns whether the disk of `peer` at `peer_generation` has confirmed that it holds `stored`.
@@ -44,7 +49,7 @@ impl Readmission {
         stored: Generation,
     ) -> bool {
         let peer_disk = peer_generation.get_disk_generation();
-        self.confirmations.get(&peer) == Some(&Confirmation { peer_disk, stored })
+        self.confirmations.0.get(&peer) == Some(&Confirmation { peer_disk, stored })
     }
 
     /// Returns whether the catalog admits this node's `generation`, and thus all its replicas.

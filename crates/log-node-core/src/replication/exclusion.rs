@@ -9,7 +9,7 @@ use walbroker_core::links::{LinkEvent, SessionOptions};
 use walbroker_core::peer_table::PeerState;
 use walbroker_core::progress::NodeRole;
 use walbroker_core::protocol::{PeerStatus, Refusal, Response, SessionRole};
-use walbroker_core::rules::{Exclusion, Readmission};
+use walbroker_core::rules::{Confirmations, Exclusion, Readmission};
 use walbroker_core::timeouts::{
     EXCLUSION_REVIEW_INTERVAL, EXCLUSION_TIMEOUT, LOCAL_EXCLUSION_TIMEOUT, PEER_STATUS_INTERVAL,
 };
@@ -17,7 +17,7 @@ use walbroker_core::{FormatLevel, Generation, Instant, Membership, NodeId, RackK
 
 use super::absence::{ExclusionPolicy, Peer, PeerView};
 use crate::context::Context;
-use crate::disk_queue::BatchNumber;
+use crate::disk_queue::{BatchNumber, Output};
 use crate::{Action, LogNode};
 
 const COMMIT_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -215,11 +215,17 @@ impl Context {
     }
 
     pub(crate) fn handle_peer_status(&mut self, peer: NodeId, status: PeerStatus) {
-        let generation = self.get_generation(peer);
+        let (generation, stored) = (self.get_generation(peer), status.stored_generation);
+        let readmission = &mut self.exclusion.readmission;
+        let is_new = !readmission.has_confirmed(peer, generation, stored);
+        readmission.record_confirmation(peer, generation, stored);
+        if is_new && self.exclusion.is_returning && !stored.is_excluded() {
+            let confirmations = self.exclusion.readmission.confirmations.clone();
+            // The generations that `peer` has sent before this status can void other confirmations.
+            let action = Output::Action(Action::StoreConfirmations(confirmations));
+            self.emit_after(self.metadata_batch, action);
+        }
         let state = &mut self.exclusion;
-        state
-            .readmission
-            .record_confirmation(peer, generation, status.stored_generation);
         state.may_be_excluded &= state.has_expired_sessions;
         if state.is_returning {
             state.next_evaluation_time = self.now;
@@ -460,6 +466,11 @@ impl Context {
 }
 
 impl LogNode {
+    /// Takes the value of an earlier [`Action::StoreConfirmations`] of this disk, before the first session.
+    pub fn restore_confirmations(&mut self, confirmations: Confirmations) {
+        self.context.exclusion.readmission.confirmations = confirmations;
+    }
+
     /// Returns how to open sessions with peers, until the next [`Action::ReopenSessions`].
     pub fn get_session_options(&self) -> SessionOptions {
         let context = &self.context;

@@ -82,6 +82,7 @@ impl LogNodeProcess {
         };
         let mut node =
             recover(environment.now, settings, startup, &catalog).expect("stored metadata");
+        node.restore_confirmations(world.disks[&id].confirmations.clone());
         if world.settings.trusts_tenants {
             node.set_trusted_tenants(TrustedTenants::All);
         }
@@ -200,6 +201,9 @@ impl LogNodeProcess {
                 }
                 let peers = SessionPool::new(self.node.get_session_options());
                 std::mem::replace(&mut self.peers, peers).close_sockets(environment);
+            }
+            Action::StoreConfirmations(value) => {
+                environment.world.get_disk_mut(id).confirmations = value
             }
             Action::DeleteTails => {}
             Action::RefreshCatalog => self.catalog.needs_refresh = true,

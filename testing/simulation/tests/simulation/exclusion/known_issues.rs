@@ -4,7 +4,7 @@ use super::reboots::start_slow_catch_up;
 use super::*;
 
 /// Returns whether a new writer cannot open [`TIMELINE`] for a minute.
-fn is_timeline_blocked(simulation: &mut Simulation) -> bool {
+pub(super) fn is_timeline_blocked(simulation: &mut Simulation) -> bool {
     let count = simulation.get_count("writer.Opened");
     simulation.start_node(WRITER);
     for _ in 0..60 {
@@ -92,31 +92,5 @@ fn known_issue_move_blocks_two_members_during_a_store_outage() {
     assert!(
         shows,
         "known issue no longer shows: without the store, an unfinished copy stops two verified members; remove it from docs/known-issues.md and invert this test"
-    );
-}
-
-#[test]
-fn known_issue_warm_restart_forgets_a_readmission_without_the_store() {
-    let is_blocked_after = |absence_seconds| {
-        let (mut simulation, [restarted, dying, _]) = (start_scenario(0), MEMBERS);
-        for node in LOG_NODES {
-            simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
-        }
-        simulation.stop_node(restarted, Shutdown::Crash);
-        simulation.run_seconds(absence_seconds);
-        simulation.start_node(restarted);
-        simulation.run_seconds(5);
-        simulation.stop_node(dying, Shutdown::Crash);
-        simulation.commit_bytes(100);
-        simulation.stop_node(WRITER, Shutdown::Crash);
-        simulation.restart_node(restarted, Shutdown::Crash);
-        let is_blocked = is_timeline_blocked(&mut simulation);
-        simulation.check_recovery();
-        is_blocked
-    };
-    assert!(!is_blocked_after(0));
-    assert!(
-        is_blocked_after(22),
-        "known issue no longer shows: a warm restart keeps a readmission by both peers; remove it from docs/known-issues.md and invert this test"
     );
 }

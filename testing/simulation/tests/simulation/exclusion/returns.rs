@@ -1,5 +1,6 @@
 //! Returns of an excluded node that does not reach every node that it knows.
 
+use super::known_issues::is_timeline_blocked;
 use super::*;
 
 fn get_epoch(simulation: &Simulation, node: NodeId) -> u32 {
@@ -84,4 +85,27 @@ fn member_that_restarts_during_its_exclusion_replaces_a_dying_peer() {
         run.commit_everywhere(Duration::from_secs(4));
         run.simulation.check_recovery();
     });
+}
+
+#[test]
+fn warm_restart_keeps_a_readmission_without_the_store() {
+    let (mut simulation, [restarted, dying, _]) = (start_scenario(0), MEMBERS);
+    for node in LOG_NODES {
+        simulation.add_fault(Fault::Store(node, StoreFault::Refusal));
+    }
+    simulation.stop_node(restarted, Shutdown::Crash);
+    simulation.run_seconds(22);
+    simulation.start_node(restarted);
+    simulation.run_seconds(5);
+    assert!(simulation.get_count("exclusion.return") > 0);
+    simulation.stop_node(dying, Shutdown::Crash);
+    simulation.commit_bytes(100);
+    for _ in 0..2 {
+        simulation.restart_node(restarted, Shutdown::Crash);
+        simulation.commit_bytes(100);
+    }
+    simulation.stop_node(WRITER, Shutdown::Crash);
+    simulation.restart_node(restarted, Shutdown::Crash);
+    assert!(!is_timeline_blocked(&mut simulation));
+    simulation.check_recovery();
 }
