@@ -407,7 +407,7 @@ impl LogNode {
     }
 
     fn admit_transfers(&mut self) {
-        while let Some(timeline) = self.context.uploads.pop_admissible() {
+        while let Some(timeline) = self.context.uploads.pop_admissible(self.context.now) {
             self.update_replica(timeline, Replica::admit_upload);
         }
         while let Some(timeline) = self.context.comparisons.pop_admissible() {

@@ -38,6 +38,8 @@ const MAX_OVERTAKING: Duration = Duration::from_secs(4);
 const SUCCESS_VALIDITY: Duration = Duration::from_secs(2);
 /// Nor are failed retries, for this much longer.
 const RETRY_OUTAGE_DURATION: Duration = Duration::from_secs(8);
+/// Once uploads have only failed for this long, the link may be too slow for two of them at a time.
+const MAX_PASSING_DURATION: Duration = Duration::from_secs(60);
 
 /// The next segment of a timeline. The least one starts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +53,15 @@ pub(crate) struct WaitingUpload {
     /// Whether the timeline's uploads have not advanced since one failed on this node.
     pub(crate) is_retry: bool,
 }
+
+/// Precedes every upload with `follows_upload`, and follows all others.
+const FIRST_FOLLOWING: WaitingUpload = WaitingUpload {
+    follows_upload: true,
+    commit_time: Instant::ZERO,
+    timeline: TimelineId { high: 0, low: 0 },
+    byte_count: 0,
+    is_retry: false,
+};
 
 #[derive(Clone, Copy, Debug)]
 struct ActiveUpload {
@@ -76,7 +87,8 @@ struct PendingVerification {
 /// to what the measured rate transfers in [`TARGET_DURATION`].
 ///
 /// A timeline that fails again may have slow keys, which says nothing about the link. Such a failure
-/// therefore limits only the retries.
+/// therefore limits only the retries. Likewise, an overdue upload on a fast link may have a slow key, so
+/// other timelines do not wait for its timeout.
 #[derive(Debug)]
 pub(crate) struct UploadQueue {
     waiting: BTreeSet<WaitingUpload>,
@@ -105,6 +117,8 @@ pub(crate) struct UploadQueue {
     seconds_per_byte: Option<f64>,
     /// The failures since the last success.
     failure_count: u32,
+    /// The first failure since the last success, of a retry too.
+    first_failure_time: Option<Instant>,
     success_expiry: Instant,
     /// The result of the last [`Self::update_limit`].
     limit: Option<UploadLimit>,
@@ -134,6 +148,7 @@ impl UploadQueue {
             mean_duration: Duration::ZERO,
             seconds_per_byte: None,
             failure_count: 0,
+            first_failure_time: None,
             success_expiry: Instant::ZERO,
             limit: None,
             max_backlog_bytes: 0,
@@ -185,31 +200,27 @@ impl UploadQueue {
     }
 
     /// Returns the timeline that may start one upload now.
-    pub(crate) fn pop_admissible(&mut self) -> Option<TimelineId> {
-        let upload = self
-            .find_next_upload()
-            .filter(|upload| self.has_space_for(upload.byte_count))?;
+    pub(crate) fn pop_admissible(&mut self, now: Instant) -> Option<TimelineId> {
+        let upload = (self.find_next_upload())
+            .filter(|upload| self.has_space_for(upload.byte_count, self.window_bytes))
+            .or_else(|| self.find_passing_upload(now))?;
         self.get_waiting_mut(upload.is_retry).remove(&upload);
         Some(upload.timeline)
     }
 
     fn find_next_upload(&self) -> Option<WaitingUpload> {
-        let first_following = WaitingUpload {
-            follows_upload: true,
-            ..WaitingUpload::default()
-        };
         let count_retries = || self.active.values().filter(|it| it.is_retry).count();
         let retry =
             (self.waiting_retries.first()).filter(|_| count_retries() < self.max_retry_count);
         let first = self.waiting.first();
         // Under a lasting overload, quiet timelines' segments never run out.
-        let due_following = (self.waiting.range(first_following..))
+        let due_following = (self.waiting.range(FIRST_FOLLOWING..))
             .find(|upload| self.integral_time < upload.commit_time + UPLOAD_PROMISE)
             .filter(|upload| {
                 first.is_some_and(|it| upload.commit_time + MAX_OVERTAKING < it.commit_time)
             });
         let next = match self.integral_time < self.reversal_end_time {
-            true => (self.waiting.range(..first_following).next_back())
+            true => (self.waiting.range(..FIRST_FOLLOWING).next_back())
                 .or(first)
                 .or(retry),
             false => due_following.or(first.into_iter().chain(retry).min()),
@@ -217,9 +228,28 @@ impl UploadQueue {
         next.copied()
     }
 
-    fn has_space_for(&self, byte_count: u64) -> bool {
+    /// Returns a timeline's first attempt that fits into the window without the overdue uploads, on a link
+    /// that is fast enough for both. The newest one is the least likely to have a slow key too.
+    fn find_passing_upload(&self, now: Instant) -> Option<WaitingUpload> {
+        let upload = self.waiting.range(..FIRST_FOLLOWING).next_back()?;
+        let is_link_fast = 2 * self.mean_duration < compute_target_duration(upload.byte_count)
+            && match self.first_failure_time {
+                Some(time) => now - time < MAX_PASSING_DURATION,
+                // The first upload measures the link.
+                None => !self.mean_duration.is_zero(),
+            };
+        let overdue_bytes: u64 = (self.active.values())
+            .filter(|active| is_link_fast && now - active.start_time >= TARGET_DURATION)
+            .map(|active| active.byte_count)
+            .sum();
+        let window_bytes = self.transfer_bytes.min(self.window_bytes + overdue_bytes);
+        (overdue_bytes > 0 && self.has_space_for(upload.byte_count, window_bytes))
+            .then_some(*upload)
+    }
+
+    fn has_space_for(&self, byte_count: u64, window_bytes: u64) -> bool {
         // The largest upload is exempt, so that any size proceeds, and small ones pass beside it.
-        let excess_bytes = (self.active_bytes + byte_count).saturating_sub(self.window_bytes);
+        let excess_bytes = (self.active_bytes + byte_count).saturating_sub(window_bytes);
         let mut sizes = self.active.values().map(|upload| upload.byte_count);
         self.active.len() < self.max_active_count
             && (byte_count >= excess_bytes || sizes.any(|size| size >= excess_bytes))
@@ -283,6 +313,7 @@ impl UploadQueue {
             return;
         };
         self.advance_integral(now);
+        self.first_failure_time = has_failed.then(|| self.first_failure_time.unwrap_or(now));
         if has_failed && self.active.is_empty() && now - upload.start_time >= TARGET_DURATION {
             self.reversal_end_time = now + MAX_QUEUE_DURATION;
         }
@@ -329,7 +360,7 @@ impl UploadQueue {
         // A segment that the current tick has queued may not have to wait at all.
         // Retries that wait for a failing one need no bandwidth.
         let is_saturated = (self.find_next_upload()).map_or(self.max_retry_count > 1, |upload| {
-            !self.has_space_for(upload.byte_count)
+            !self.has_space_for(upload.byte_count, self.window_bytes)
         });
         self.max_backlog_bytes = backlogs
             .iter()
@@ -401,7 +432,7 @@ impl UploadQueue {
 
     /// Returns the window after `upload` has succeeded.
     fn compute_window(&self, upload: ActiveUpload, duration: Duration, shared_bytes: u64) -> u64 {
-        let target = TARGET_DURATION.mul_f64(1.0 + upload.byte_count as f64 / DURATION_UNIT_BYTES);
+        let target = compute_target_duration(upload.byte_count);
         let mut target_bytes = (shared_bytes as f64 * target.div_duration_f64(duration)) as u64;
         let initial_bytes = self.transfer_bytes / INITIAL_WINDOW_DIVISOR;
         if upload.byte_count <= MAX_PROBING_BYTES {
@@ -417,6 +448,10 @@ impl UploadQueue {
         };
         needed_bytes.min(target_bytes.saturating_sub(upload.byte_count))
     }
+}
+
+fn compute_target_duration(byte_count: u64) -> Duration {
+    TARGET_DURATION.mul_f64(1.0 + byte_count as f64 / DURATION_UNIT_BYTES)
 }
 
 /// Returns the max-min fair share of `total_bytes`: the backlogs below it stay as they are, and the
@@ -466,7 +501,7 @@ mod tests {
         let (mut segment, mut stored_bytes) = (SegmentIndex(0), 0);
         let (mut max_duration, mut peak_bytes) = (Duration::ZERO, 0);
         for now in (0..6000).map(|step| Instant::ZERO + STEP * step) {
-            while queue.pop_admissible().is_some() {
+            while queue.pop_admissible(now).is_some() {
                 queue.start_upload(now, timeline, segment, byte_count, false);
                 requests.push((segment, now, byte_count, now));
                 segment = segment.next();
@@ -524,8 +559,7 @@ mod tests {
     }
 
     /// Three timelines' uploads hang for 10 s, and 20 s as retries. Another one completes a segment every 3 s.
-    #[test]
-    fn hanging_timelines_make_no_other_segment_late() {
+    fn check_uploads_beside_hanging_timelines(upload_seconds: u32, limit_seconds: u32) {
         const SEGMENT_BYTES: u64 = 16 << 20;
         let mut queue = UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT);
         let create_upload = |id: u32, is_retry| WaitingUpload {
@@ -554,22 +588,82 @@ mod tests {
             if (15..240).contains(&second) && second % 3 == 0 {
                 queue.push_upload(create_upload(second, false));
             }
-            while let Some(timeline) = queue.pop_admissible() {
+            while let Some(timeline) = queue.pop_admissible(now) {
                 let id = timeline.low as u32;
                 let is_retry = failed_ids.contains(&id);
                 queue.start_upload(now, timeline, SegmentIndex(0), SEGMENT_BYTES, is_retry);
                 let duration = [10, 20][usize::from(is_retry)];
-                requests.push((id, second + if id < 3 { duration } else { 1 }));
+                requests.push((id, second + if id < 3 { duration } else { upload_seconds }));
             }
         }
         assert_eq!(delays.len(), 75);
-        assert!(delays.iter().all(|&delay| delay < 30), "{delays:?}");
+        assert!(
+            delays.iter().all(|&delay| delay < limit_seconds),
+            "{delays:?}"
+        );
         for id in 0..3 {
             let attempt_count = failed_ids.iter().filter(|&&it| it == id).count();
             assert!(
                 attempt_count >= 3,
                 "timeline {id} is not retried: {failed_ids:?}"
             );
+        }
+    }
+
+    #[test]
+    fn hanging_timelines_make_no_other_segment_late() {
+        check_uploads_beside_hanging_timelines(1, 30);
+    }
+
+    /// Two such waits can add up, on one node or across a move of the lease.
+    #[test]
+    fn other_segments_do_not_wait_for_the_timeout_of_a_retry() {
+        check_uploads_beside_hanging_timelines(2, 20);
+    }
+
+    #[test]
+    fn first_attempt_passes_an_overdue_upload_only_on_a_fast_link() {
+        const SEGMENT_BYTES: u64 = 16 << 20;
+        let get_time = |seconds| Instant::ZERO + Duration::from_secs(seconds);
+        // The previous upload, from time 0 on, and the time at which the next one has become overdue.
+        for (seconds, has_failed, overdue_seconds, is_passed) in [
+            (1, false, 100, true),
+            (8, false, 100, false),
+            (10, true, 30, true),
+            (10, true, 100, false),
+        ] {
+            let mut queue = UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT);
+            let start_upload = |queue: &mut UploadQueue, seconds, id: u128| {
+                queue.start_upload(
+                    get_time(seconds),
+                    id.into(),
+                    SegmentIndex(0),
+                    SEGMENT_BYTES,
+                    false,
+                )
+            };
+            start_upload(&mut queue, 0, 0);
+            queue.finish_upload(get_time(seconds), 0.into(), SegmentIndex(0), has_failed);
+            start_upload(&mut queue, overdue_seconds - 4, 0);
+            for id in 1..5 {
+                queue.push_upload(WaitingUpload {
+                    timeline: id.into(),
+                    byte_count: SEGMENT_BYTES,
+                    is_retry: id == 4,
+                    ..WaitingUpload::default()
+                });
+            }
+            assert_eq!(queue.pop_admissible(get_time(overdue_seconds - 1)), None);
+            // `TRANSFER_BYTES` and the largest upload make three.
+            for (index, expected) in (0..).zip([Some(3), Some(2), None]) {
+                let (seconds, expected) =
+                    (overdue_seconds + 4 * index, expected.filter(|_| is_passed));
+                assert_eq!(
+                    queue.pop_admissible(get_time(seconds)),
+                    expected.map(TimelineId::from)
+                );
+                expected.inspect(|&id| start_upload(&mut queue, seconds, id));
+            }
         }
     }
 
