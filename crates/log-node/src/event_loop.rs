@@ -293,6 +293,7 @@ impl EventLoop {
         self.context.liveness.record_tick();
         self.node
             .set_store_suspended(self.storage.is_store_suspended());
+        self.storage.set_isolated(self.node.is_isolated());
         for session in self.sessions.close_stalled_sessions() {
             self.node.close_session(SessionId(session));
         }

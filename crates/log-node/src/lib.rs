@@ -199,6 +199,10 @@ async fn run_incarnation(
     let (shutdown, health) = (context.shutdown.clone(), context.health.clone());
     let (verifier, loop_end) = (guard.get_verifier(), CancellationToken::new());
     verifier.confirm_segment_reads();
+    let _receipt_task = AbortOnDropHandle::new(tokio::spawn({
+        let verifier = verifier.clone();
+        async move { verifier.run_receipt_exchanges().await }
+    }));
     let guard_token = loop_end.clone();
     let guard_task = AbortOnDropHandle::new(tokio::spawn(async move {
         let checks = guard.run_checks(|cause, detail| health.set_condition(cause, detail));

@@ -97,6 +97,10 @@ impl Storage {
         self.remote.get_suspension().is_active()
     }
 
+    pub(crate) fn set_isolated(&self, is_isolated: bool) {
+        self.verifier.set_isolated(is_isolated);
+    }
+
     pub(crate) async fn read_log(
         self,
         task: TaskId,

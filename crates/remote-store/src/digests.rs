@@ -11,7 +11,7 @@ use crate::{RemoteStore, StoreError};
 pub(crate) const TRAILER_BYTES: u64 = size_of::<u64>() as u64;
 
 /// Names an object and its content.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ObjectReference {
     pub key: String,
     pub digest: ObjectDigest,

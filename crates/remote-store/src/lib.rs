@@ -95,6 +95,7 @@ cfg_if::cfg_if! {
         pub use identity::StoreId;
         pub use partials::PartialSegments;
         pub use permissions::{make_directory_private, make_path_private};
+        pub use receipts::ReceiptList;
         pub use retry::retry_transient;
         pub use segment_gaps::{read_incomplete_timelines, write_incomplete_timelines};
         pub use segment_hasher::SegmentHasher;

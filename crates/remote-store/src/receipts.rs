@@ -1,8 +1,9 @@
-//! The object in which a log node lists the segments that it has lately found in its store.
+//! The object in which a log node that reaches no other asks for matches, and answers such requests.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use object_store::PutOptions;
+use serde::{Deserialize, Serialize};
 use walbroker_core::NodeId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -12,8 +13,17 @@ use crate::{ObjectReference, RemoteStore, StoreError};
 
 const ENVELOPE: Envelope = Envelope {
     magic: *b"WBRC",
-    version: 1,
+    version: 2,
 };
+
+/// What one log node exchanges with the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptList {
+    /// The objects for which the node awaits a match, by their receipt.
+    pub requests: BTreeMap<u64, ObjectReference>,
+    /// The receipts of other nodes' requests that it has found in its store.
+    pub receipts: BTreeSet<u64>,
+}
 
 fn format_receipts_key(node: NodeId) -> String {
     format!("{PROBES_PREFIX}receipts/{node}")
@@ -27,23 +37,19 @@ impl ObjectReference {
 }
 
 impl RemoteStore {
-    /// Replaces the receipts of `node`.
-    pub async fn write_receipts(
-        &self,
-        node: NodeId,
-        receipts: &BTreeSet<u64>,
-    ) -> Result<(), StoreError> {
-        let (key, data) = (format_receipts_key(node), ENVELOPE.encode_value(receipts));
+    /// Replaces the list of `node`.
+    pub async fn write_receipts(&self, node: NodeId, list: &ReceiptList) -> Result<(), StoreError> {
+        let (key, data) = (format_receipts_key(node), ENVELOPE.encode_value(list));
         self.send_put(&key, data, PutOptions::default()).await?;
         Ok(())
     }
 
-    /// Returns no receipt if `node` has written none.
-    pub async fn read_receipts(&self, node: NodeId) -> Result<BTreeSet<u64>, StoreError> {
+    /// Returns an empty list if `node` has written none.
+    pub async fn read_receipts(&self, node: NodeId) -> Result<ReceiptList, StoreError> {
         let key = format_receipts_key(node);
         match self.read_object(&key).await? {
             Some(content) => ENVELOPE.decode_value(&key, &content),
-            None => Ok(BTreeSet::new()),
+            None => Ok(ReceiptList::default()),
         }
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct ExclusionState {
     pub(crate) has_expired_sessions: bool,
     /// Whether no peer has reported on this node since such a pause.
     may_be_excluded: bool,
+    /// See [`LogNode::is_isolated`].
+    is_isolated: bool,
     last_iteration_time: Instant,
     return_deadline: Instant,
     /// From the last catalog whose timelines the replicas reflect.
@@ -344,6 +346,8 @@ impl Context {
             })
             .collect();
         self.send_statuses(&peers);
+        self.exclusion.is_isolated = peers.iter().any(|peer| peer.shares_timeline)
+            && !(peers.iter()).any(|peer| self.peers.is_reported_alive(now, peer.node, node));
         let (stored, readmission) = (self.get_generation(node), &self.exclusion.readmission);
         let has_confirmed = |peer: &Peer<'_>| {
             !peer.shares_timeline || readmission.has_confirmed(peer.node, peer.generation, stored)
@@ -469,6 +473,11 @@ impl LogNode {
     /// Takes the value of an earlier [`Action::StoreConfirmations`] of this disk, before the first session.
     pub fn restore_confirmations(&mut self, confirmations: Confirmations) {
         self.context.exclusion.readmission.confirmations = confirmations;
+    }
+
+    /// Returns whether this node has peers, and none of them reports that it reaches this node.
+    pub fn is_isolated(&self) -> bool {
+        self.context.exclusion.is_isolated
     }
 
     /// Returns how to open sessions with peers, until the next [`Action::ReopenSessions`].

@@ -216,7 +216,7 @@ impl Storage {
             key: format_segment_key(written.timeline, written.segment),
             digest: written.digest,
         };
-        self.verifier.require_upload_match(&object).await?;
+        self.verifier.require_match(&object).await?;
         self.verifier.confirm_upload(&object.key).await?;
         self.remote.record_own_segment(object);
         Ok(())

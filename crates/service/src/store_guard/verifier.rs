@@ -241,7 +241,13 @@ impl ObjectVerifier {
             }
         };
         let extension = self.get_segment_round_timeout() - ROUND_TIMEOUT;
-        match timeout(VERIFICATION_TIMEOUT + extension, rounds).await {
+        let answer = async {
+            tokio::select! {
+                is_found = rounds => is_found,
+                () = self.wait_for_receipt(object) => true,
+            }
+        };
+        match timeout(VERIFICATION_TIMEOUT + extension, answer).await {
             Ok(true) => Ok(()),
             _ => Err(StoreError::Unverified {
                 key: object.key.clone(),

@@ -1,7 +1,5 @@
 //! Two replicas that reach their clients and the store, but not each other.
 
-use std::time::Duration;
-
 use walbroker_catalog::{ConsumerSpec, TimelineRequest};
 use walbroker_core::{Lsn, NodeId, TimelineId};
 use walbroker_harness::faults::{EndpointId, LinkConditions, Network};
@@ -82,15 +80,14 @@ async fn unequal_replicas_without_a_link_elect_a_writer_and_trim() {
     assert_eq!(reply.unwrap().data, tail[..1000]);
 }
 
+/// Only the first node needs to offload, so the second one has no request of its own.
 #[tokio::test]
-async fn known_issue_replicas_without_a_link_offload_nothing() {
+async fn replica_without_a_link_offloads_beyond_its_disk_budget() {
     let [first, second, third] = [1, 2, 3].map(NodeId);
     let mut cluster = TestCluster::create(|settings| settings.use_tls = true).await;
     let (network, endpoints) = start_network(&mut cluster, [first, second]);
-    for node in [first, second] {
-        let node = cluster.get_node_mut(NodeName::LogNode(node));
-        node.arguments.push("--disk-budget=32MiB".into());
-    }
+    let node = cluster.get_node_mut(NodeName::LogNode(first));
+    node.arguments.push("--disk-budget=32MiB".into());
     cluster.start_nodes().await.unwrap();
     let (client, timeline) = (cluster.connect_client().await, TimelineId::from(1));
     let request = TimelineRequest {
@@ -106,17 +103,25 @@ async fn known_issue_replicas_without_a_link_offload_nothing() {
     node.kill_process().unwrap();
     set_link_cut(&network, endpoints, true);
 
-    // These exceed the quarter of the budget from which a node offloads.
-    for _ in 0..12 {
-        writer.append(vec![1; 1 << 20]).await.unwrap();
+    let record = Vec::from_iter((0..1 << 20).map(|_| rand::random::<u8>()));
+    for count in 1..=40 {
+        // Until the first offload, the full disk can block the writer. A refused record is not in the log.
+        wait_until("the writer takes the record", async || {
+            writer.submit_data(record.clone()).await.is_ok()
+        })
+        .await;
+        let end_lsn = Lsn(6 + (count << 20));
+        wait_until("the record commits", async || {
+            writer.get_commit_lsn() == end_lsn
+        })
+        .await;
     }
-    let has_offloaded = async || {
-        let state = client.get_reader().get_replica_state(first, timeline).await;
-        state.unwrap().partial_end_lsn > Lsn(0)
-    };
-    // An upload has its receipts within this time.
-    tokio::time::sleep(Duration::from_secs(15)).await;
-    assert!(!has_offloaded().await);
-    set_link_cut(&network, endpoints, false);
-    wait_until("the replica offloads with a link", has_offloaded).await;
+    let reader = client.get_reader();
+    let state = reader.get_replica_state(first, timeline).await.unwrap();
+    assert!(state.partial_end_lsn > Lsn(8 << 20), "{state:?}");
+    wait_until("the replica reads its offloaded bytes", async || {
+        let reply = reader.read_replica(first, timeline, Lsn(6), 1000).await;
+        reply.is_ok_and(|reply| reply.data == record[..1000])
+    })
+    .await;
 }
