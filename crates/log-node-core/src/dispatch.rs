@@ -278,9 +278,12 @@ impl LogNode {
     }
 
     fn has_visible_replica(&self, role: SessionRole, timeline: TimelineId) -> bool {
-        self.replicas
+        let spec = (self
+            .replicas
             .get_replica(timeline)
-            .is_some_and(|replica| is_visible(&replica.spec, role))
+            .map(|replica| replica.spec))
+        .or_else(|| Some(self.hibernating.get_record(timeline)?.unpack_spec()));
+        spec.is_some_and(|spec| is_visible(&spec, role))
     }
 
     /// Handles the early requests whose timeline has appeared, and refuses the expired ones.

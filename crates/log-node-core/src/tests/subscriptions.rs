@@ -1,7 +1,9 @@
 //! Read-only streams beside those of page servers.
 
+use walbroker_catalog::TimelineRequest;
+use walbroker_catalog::testing::create_timelines;
 use walbroker_core::protocol::{Refusal, ReplyBody, RequestBody, SessionRole, Subscribe};
-use walbroker_core::{NodeId, StreamEpoch, TenantId};
+use walbroker_core::{FormatLevel, NodeId, StreamEpoch, TenantId};
 
 use super::fixture::*;
 use crate::SessionId;
@@ -84,4 +86,27 @@ fn client_gets_no_lease_and_no_stream_of_another_tenant() {
         let session = subscribe(&mut cluster, build_client_role(tenant), 0, is_read_only);
         assert_eq!(take_refusal(&mut cluster, session), Some(expected));
     }
+}
+
+#[test]
+fn subscription_before_the_creation_is_served_by_a_replica_that_starts_hibernating() {
+    let mut cluster = Cluster::start_with_timelines(0);
+    let upgrade = cluster.catalog.plan_format_upgrade(FormatLevel::TAGGED);
+    cluster.catalog.apply_changes([upgrade]).unwrap();
+    cluster.deliver_catalog(&NODES);
+    let session = subscribe(&mut cluster, SessionRole::Client { tenant: None }, 0, true);
+    create_timelines(&mut cluster.catalog, &[TimelineRequest::new(TIMELINE)]).unwrap();
+    cluster.deliver_catalog(&NODES);
+    assert!(
+        cluster.nodes[1]
+            .find_hibernating_progress(TIMELINE)
+            .is_some()
+    );
+    assert!(
+        cluster.nodes[0]
+            .find_hibernating_progress(TIMELINE)
+            .is_none()
+    );
+    cluster.run_millis(1000);
+    assert_eq!(take_refusal(&mut cluster, session), None);
 }
