@@ -31,6 +31,7 @@ use crate::LogNodeSettings;
 use crate::disk::{Disk, InlineWrite, RunningDigests};
 use crate::health::HealthHooks;
 use crate::metrics::Metrics;
+use crate::peer_reader::PeerReader;
 use crate::queries::{NodeQueries, Query};
 use crate::read_ahead::Prefetcher;
 use crate::readmission_file::ReadmissionFile;
@@ -59,6 +60,7 @@ pub(crate) struct EventLoop {
     metrics: Arc<Metrics>,
     sessions: SessionServer,
     peers: SessionPool,
+    pub(crate) peer_reader: PeerReader,
     progress: ProgressClient,
     node_id: NodeId,
     catalog: CatalogClient,
@@ -115,6 +117,8 @@ impl EventLoop {
         let readmission_file = ReadmissionFile::new(&settings.data_directory, identity);
         node.restore_confirmations(readmission_file.load_confirmations()?);
         let options = node.get_session_options();
+        let peer_reader = PeerReader::new(identity, catalog.clone(), context.transport.clone());
+        peer_reader.set_session_role(options.role);
         let reporter = Some(Reporter {
             node: id,
             role: NodeRole::LogNode,
@@ -146,14 +150,13 @@ impl EventLoop {
             cache_directory: get_cache_directory(settings),
             confirmations: readmission_file.start_writer(),
             storage: Storage::new(
-                identity,
+                peer_reader.clone(),
                 disk.reader.clone(),
                 disk.detached.clone(),
-                catalog.clone(),
-                context.transport.clone(),
                 verifier,
                 !settings.skip_segment_compression,
             ),
+            peer_reader,
             node_id: identity.node,
             catalog,
             catalog_versions,
@@ -464,6 +467,7 @@ impl EventLoop {
                     self.context.transport.clone(),
                     self.node.get_session_options(),
                 );
+                self.peer_reader.set_session_role(options.role);
                 self.peers = SessionPool::new(transport, self.catalog.subscribe(), options)
                     .limit_slow_frames();
             }

@@ -35,7 +35,7 @@ use walbroker_catalog::registration::AdmissionError;
 use walbroker_core::Backoff;
 use walbroker_core::progress::NodeRole;
 use walbroker_health::Cause;
-use walbroker_log_store::StoreError;
+use walbroker_log_store::{LogRepairer, StoreError};
 use walbroker_proto::Routes;
 use walbroker_proto::log::SessionServer;
 use walbroker_remote_store::HistoryFile;
@@ -228,7 +228,7 @@ async fn run_incarnation(
         .clone()
         .maintain_archive_copy(cache_directory);
     let _archive_task = AbortOnDropHandle::new(tokio::spawn(archive_copy));
-    let _repair_tasks = start_repair_tasks(settings, context, metrics, &recovered);
+    let repairer = recovered.disk.repairer.clone();
     let (health_service, inspections, _monitor_tasks) = HealthMonitor::start(
         context,
         &settings.fleet,
@@ -252,6 +252,8 @@ async fn run_incarnation(
         sessions,
         inspections,
     )?;
+    let peers = event_loop.peer_reader.clone();
+    let _repair_tasks = start_repair_tasks(settings, context, metrics, repairer, peers);
     let segment_checks = event_loop.create_segment_checks(settings, retention);
     let _segment_task = AbortOnDropHandle::new(tokio::spawn(
         (context.shutdown.clone()).run_until_cancelled_owned(segment_checks),
@@ -288,11 +290,10 @@ fn start_repair_tasks(
     settings: &LogNodeSettings,
     context: &ServiceContext,
     metrics: &Metrics,
-    recovered: &startup::RecoveredNode,
+    repairer: LogRepairer,
+    peers: PeerReader,
 ) -> AbortOnDropHandle<Option<()>> {
-    let (catalog, transport) = (recovered.catalog.clone(), context.transport.clone());
-    let peers = PeerReader::new(recovered.identity, catalog, transport);
-    let (repairer, repairs) = (recovered.disk.repairer.clone(), metrics.repairs.clone());
+    let repairs = metrics.repairs.clone();
     let block_repair = block_repair::repair_blocks(repairer, peers.clone(), repairs);
     let replacement = replacement::replace_dead_nodes(
         settings.to_replacement_settings(),

@@ -1,6 +1,8 @@
 //! Sessions to other log nodes for the work that runs beside the event loop.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -22,6 +24,8 @@ pub(crate) struct PeerReader {
     pub(crate) identity: NodeIdentity,
     pub(crate) catalog: CatalogClient,
     transport: Transport,
+    /// That of the event loop's sessions, which all clones share. During a store outage, the catalog's is older.
+    session_generation: Arc<AtomicU64>,
     reader: Option<(Generation, LogReader)>,
 }
 
@@ -35,15 +39,24 @@ impl PeerReader {
             identity,
             catalog,
             transport,
+            session_generation: Arc::default(),
             reader: None,
         }
     }
 
+    /// Follows the `role` with which the event loop opens its sessions.
+    pub(crate) fn set_session_role(&self, role: SessionRole) {
+        if let SessionRole::Peer { generation, .. } = role {
+            self.session_generation.store(generation.0, Relaxed);
+        }
+    }
+
     /// Returns `None` while this process is excluded or superseded. Its sessions state only a
-    /// generation that the catalog already has, so they change nothing on a peer.
+    /// generation that the catalog or the event loop's sessions have, so they tell a peer nothing new.
     pub(crate) fn get_reader(&mut self) -> Option<LogReader> {
         let node = self.identity.node;
-        let generation = self.catalog.get_catalog().get_quorum_generation(node);
+        let generation = (self.catalog.get_catalog().get_quorum_generation(node))
+            .max(Generation(self.session_generation.load(Relaxed)));
         self.reader.take_if(|(used, _)| *used != generation);
         if generation.is_excluded()
             || generation.get_disk_generation() != self.identity.incarnation.generation
@@ -131,4 +144,46 @@ async fn read_peer<Chunk: Future<Output = anyhow::Result<Bytes>>>(
         content.extend(data);
     }
     Ok(content.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use walbroker_catalog::testing::register_log_node;
+    use walbroker_catalog::{CatalogScope, Change};
+    use walbroker_core::progress::Incarnation;
+    use walbroker_remote_store::{RemoteStore, StoreSettings, initialize_cluster};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn reader_follows_an_exclusion_and_a_return_that_the_catalog_lacks() {
+        let (directory, node) = (tempfile::tempdir().unwrap(), NodeId(1));
+        let settings = StoreSettings {
+            store: Some(directory.path().display().to_string()),
+            ..StoreSettings::default()
+        };
+        let store = RemoteStore::open(&settings).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let catalog = CatalogClient::open(store, CatalogScope::All, None).await;
+        let catalog = catalog.unwrap();
+        let changes = vec![register_log_node(1, 1), Change::AdvanceGeneration(node)];
+        catalog.commit_unconditionally(changes).await.unwrap();
+        let generation = catalog.get_catalog().get_quorum_generation(node);
+        let identity = NodeIdentity {
+            cluster: catalog.get_catalog().get_cluster_id(),
+            node,
+            incarnation: Incarnation {
+                generation,
+                boot_count: 1,
+            },
+        };
+        let peers = PeerReader::new(identity, catalog, Transport::default());
+        let (mut clone, excluded) = (peers.clone(), generation.to_excluded());
+        for generation in [generation, excluded, excluded.to_admitted()] {
+            peers.set_session_role(SessionRole::Peer { node, generation });
+            assert_eq!(clone.get_reader().is_some(), generation != excluded);
+            let used = clone.reader.as_ref().map(|(used, _)| *used);
+            assert_eq!(used, Some(generation).filter(|&it| it != excluded));
+        }
+    }
 }

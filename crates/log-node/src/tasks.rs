@@ -13,9 +13,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
 use walbroker_catalog::{AdmissionChange, Catalog, Change};
 use walbroker_core::{Generation, Lsn, NodeId, TimelineId};
-use walbroker_log_node_core::{Completion, NodeIdentity, ReadPart, ReadPlan, TaskId};
+use walbroker_log_node_core::{Completion, ReadPart, ReadPlan, TaskId};
 use walbroker_log_store::LogReader;
-use walbroker_proto::Transport;
 use walbroker_remote_store::{CatalogClient, DetachedFiles, RemoteStore, StoreError};
 use walbroker_service::ObjectVerifier;
 
@@ -71,19 +70,18 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub(crate) fn new(
-        identity: NodeIdentity,
+        peers: PeerReader,
         reader: LogReader,
         detached: Arc<DetachedFiles>,
-        catalog: CatalogClient,
-        transport: Transport,
         verifier: Arc<ObjectVerifier>,
         compresses_segments: bool,
     ) -> Self {
+        let catalog = peers.catalog.clone();
         Self {
             compresses_segments,
             verifier,
-            peers: Arc::new(PeerReader::new(identity, catalog.clone(), transport).into()),
-            node: identity.node,
+            node: peers.identity.node,
+            peers: Arc::new(peers.into()),
             reader,
             detached,
             remote: catalog.get_store().clone(),
