@@ -59,3 +59,13 @@ has no stream of the timeline: it reports only with `postgres report-durable`, o
 to be a third case, and is none: once its link returns, the replica announces itself as active, and the page server subscribes again.
 
 **Tests.** `replica_without_a_peer_a_broker_or_a_writer_trims_what_its_consumer_releases`, `known_issue_isolated_replica_does_not_trim_without_a_streaming_consumer`.
+
+## After a consumer change
+
+Such a replica kept every segment, even beside its writer, because the relayed LSN could only act as a durable LSN. It is now a limit of its own for trimming, and raises no durable LSN, so it lets nothing expire.
+The peer may have trimmed by the previous consumer's checkpoint, as every replica may until it has the change. A lagging replica already follows such a trim, and the new consumer reads those bytes from the store.
+
+**Test.** `relayed_trim_frees_only_matched_segments_without_a_durable_lsn`.
+
+**Still open,** and argued only: a replica that reaches none of its peers, brokers, writer and consumer. Its only channel is the store, and its peers have links, so they read no [receipts](bug-replicas-without-link-offload-nothing.md).
+They would have to poll for every dead node, or write each trim point beside one. Trimming without the checkpoint would break P1. The timeline does not grow on that replica until a writer returns, whose next relay frees the old segments too.

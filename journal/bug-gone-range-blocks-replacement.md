@@ -23,3 +23,12 @@ remainder, so one more rule was argued: store that remainder, and count the segm
 
 After that rule, no replica would ever assemble the segment in run 2, which breaks P2 on the evidence of a 404. Each would have to remember the gap, through moves too,
 and every reader of `segments/` would need a second path. The alternative is still an operator's record of the loss. Neither is built.
+
+## In 0.7.0
+
+Two more ways were argued from the code, and neither was built.
+
+| Option | Verdict |
+|---|---|
+| Free the later segments, and leave `uploaded_lsn` at the gap | It needs no verdict on the 404. But peers and `store verify` take a replica's `start_lsn` as proof of an upload, also in 0.6.0. Uploads would still end 1,024 segments after the gap. |
+| Let `timeline expire` pass the gap | Replicas already skip expired uploads, so this is the operator's record without a new format. An expiry would have to find the later segments in the store, because it is limited by `uploaded_lsn`. A timeline with pages has no snapshot above the gap. |

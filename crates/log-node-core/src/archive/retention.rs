@@ -82,7 +82,7 @@ impl Replica {
     pub(crate) fn get_trimmable_lsn(&self) -> Lsn {
         compute_trim_lsn(
             self.spec.segment_size,
-            self.get_released_lsn(),
+            self.get_released_lsn().max(self.relayed_trim_lsn),
             self.get_store_compared_lsn(),
             self.acceptor.commit_lsn,
         )

@@ -58,6 +58,8 @@ impl Replica {
 
     /// Learns from a trusted writer that a peer has trimmed below `lsn`.
     pub(crate) fn learn_relayed_trim(&mut self, context: &mut Context, lsn: Lsn) {
+        let known_lsn = self.acceptor.commit_lsn.max(self.get_announced_lsn());
+        self.relayed_trim_lsn = self.relayed_trim_lsn.max(lsn.min(known_lsn));
         let lsn = lsn.min(self.acceptor.commit_lsn);
         let lsn = self.spec.segment_size.round_down(lsn);
         let progress = Progress {

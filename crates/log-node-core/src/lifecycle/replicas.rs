@@ -145,6 +145,7 @@ impl Replica {
             gap: None,
             held_appends: None,
             catch_up: None,
+            relayed_trim_lsn: Lsn::default(),
             streams: Streams::new(context.now, metadata.stream_claim),
             uploader: Uploader::new(context, metadata.uploaded_lsn, metadata.lease),
         }

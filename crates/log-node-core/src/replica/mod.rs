@@ -46,6 +46,8 @@ pub(crate) struct Replica {
 
     pub(crate) log: Log,
     pub(crate) page_durable_lsn: Lsn,
+    /// A peer has trimmed below it, according to a writer. That may rest on an earlier consumer's checkpoint.
+    pub(crate) relayed_trim_lsn: Lsn,
     /// From the page server's last report. Only notices and health depend on it.
     pub(crate) consumer_applied_lsn: Lsn,
     /// The disk has at least this `commit_lsn` once the queued writes are durable.

@@ -46,10 +46,11 @@ impl Replica {
             return Err(Refusal::NotElected);
         }
         let announced_lsn = self.get_announced_lsn();
-        // The donor may have trimmed below `lsn`. Reports must confirm the upload and the checkpoint.
+        // The donor may have trimmed below `lsn`. The writer says so, or reports show the upload and the checkpoint.
         let uploaded_lsn = announced_lsn.min(self.uploader.get_uploaded_lsn());
         let released_lsn = (self.spec).get_released_lsn(self.page_durable_lsn, uploaded_lsn);
-        if lsn <= released_lsn.min(uploaded_lsn) && lsn == self.spec.segment_size.round_down(lsn) {
+        let trimmed_lsn = released_lsn.min(uploaded_lsn).max(self.relayed_trim_lsn);
+        if lsn <= trimmed_lsn && lsn == self.spec.segment_size.round_down(lsn) {
             self.skip_trimmed_prefix(context, term, lsn);
         }
         if lsn <= self.acceptor.end_lsn {

@@ -210,7 +210,7 @@ impl Replica {
     }
 
     /// Returns the LSN that the log of the current history is known to reach.
-    pub(super) fn get_announced_lsn(&self) -> Lsn {
+    pub(crate) fn get_announced_lsn(&self) -> Lsn {
         self.acceptor
             .history
             .get_adopted_lsn()

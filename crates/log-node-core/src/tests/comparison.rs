@@ -1,9 +1,10 @@
 //! Comparisons that complete after the log has changed.
 
+use walbroker_catalog::ConsumerSpec;
 use walbroker_core::partial_segments::ArchiveOutcome;
 use walbroker_core::protocol::*;
 use walbroker_core::storage::StoredTimeline;
-use walbroker_core::{Lsn, SegmentIndex, Term, TermHistory};
+use walbroker_core::{Lsn, NodeId, SegmentIndex, Term, TermHistory};
 
 use super::fixture::{DISK_USAGE, NODES, TIMELINE};
 use super::tail_conversion::{build_empty_metadata, start_node};
@@ -187,5 +188,28 @@ fn checkpointed_prefix_of_an_uploaded_segment_leaves_a_full_disk() {
             lsn: durable_lsn
         }));
         assert_eq!(offload_count, expected_offload_count);
+    }
+}
+
+/// As after a change of the consumer, the relayed LSN does not count as durable.
+#[test]
+fn relayed_trim_frees_only_matched_segments_without_a_durable_lsn() {
+    let (mut node, _) = start_comparisons();
+    let end_lsn = Lsn(2 * SEGMENT_BYTES);
+    node.context.catalog_version.0 += 1;
+    node.update_replica(TIMELINE, |replica, context| {
+        replica.spec.consumer = ConsumerSpec::External(NodeId(100));
+        replica.learn_relayed_trim(context, end_lsn)
+    });
+    for index in 0..=2 {
+        let progress = node.find_progress(TIMELINE).unwrap();
+        assert_eq!(progress.start_lsn, Lsn(index * SEGMENT_BYTES));
+        assert_eq!(progress.page_durable_lsn, Lsn(0));
+        let completion = Completion::CompareSegment {
+            timeline: TIMELINE,
+            segment: SegmentIndex(index),
+            outcome: UploadOutcome::Stored,
+        };
+        node.handle_completion(Instant::ZERO, completion);
     }
 }

@@ -633,3 +633,32 @@ fn catch_up_needs_no_store_for_offloaded_bytes_of_an_uploaded_segment() {
     assert!(!is_blocked_at(Lsn(SEGMENT_BYTES - 20)));
     assert!(!is_blocked_at(Lsn(SEGMENT_BYTES + 20)));
 }
+
+#[test]
+fn known_issue_backfill_needs_the_store_for_offloaded_bytes() {
+    let is_blocked = |has_outage: bool| {
+        let mut simulation = start_small_disks(1500);
+        simulation.stop_node(ABSENT_NODE, Shutdown::Crash);
+        let end_lsn = simulation.commit_bytes(900);
+        simulation.wait_until(10, |it| {
+            it.get_disk_range(MEMBERS[0], TIMELINE).start == end_lsn
+        });
+        // The remaining peer alone excludes no node, and its restart empties its record cache.
+        simulation.stop_node(MEMBERS[1], Shutdown::Crash);
+        simulation.restart_node(MEMBERS[0], Shutdown::Crash);
+        simulation.set_disk_budget(1 << 30);
+        if has_outage {
+            simulation.impair_member_uploads(StoreFault::Refusal);
+        }
+        crate::partial_links::cut_from_peers(&mut simulation, ABSENT_NODE);
+        simulation.start_node(ABSENT_NODE);
+        let is_blocked = is_append_blocked(&mut simulation, 10);
+        simulation.check_recovery();
+        is_blocked
+    };
+    assert!(!is_blocked(false));
+    assert!(
+        is_blocked(true),
+        "known issue no longer shows: a backfill passes offloaded bytes without the store; remove it from docs/known-issues.md and invert this test"
+    );
+}

@@ -408,7 +408,19 @@ fn is_unlinked_election_blocked(incident: Incident) -> bool {
 }
 
 #[test]
-fn known_issue_election_needs_a_link_for_a_rebooted_excluded_or_trimmed_replica() {
+fn election_needs_no_link_or_broker_for_a_replica_behind_the_trim_point() {
+    assert!(!is_unlinked_election_blocked(|simulation| {
+        simulation.stop_node(MEMBERS[1], Shutdown::Crash);
+        simulation.commit_bytes(3 * SEGMENT_BYTES);
+        simulation.wait_until(40, |it| {
+            it.get_disk_range(MEMBERS[0], TIMELINE).start.0 == 3 * SEGMENT_BYTES
+        });
+        simulation.stop_node(BROKER, Shutdown::Crash);
+    }));
+}
+
+#[test]
+fn known_issue_election_needs_a_link_for_a_rebooted_or_excluded_replica() {
     fn stop_beside_dead_member(simulation: &mut Simulation, shutdown: Shutdown) {
         simulation.stop_node(MEMBERS[2], Shutdown::Crash);
         simulation.run_seconds(20);
@@ -417,21 +429,13 @@ fn known_issue_election_needs_a_link_for_a_rebooted_excluded_or_trimmed_replica(
     assert!(!is_unlinked_election_blocked(|simulation| {
         stop_beside_dead_member(simulation, Shutdown::Crash)
     }));
-    let incidents: [(&str, Incident); 3] = [
+    let incidents: [(&str, Incident); 2] = [
         ("has rebooted", |simulation| {
             stop_beside_dead_member(simulation, Shutdown::PowerLoss)
         }),
         ("was excluded", |simulation| {
             simulation.stop_node(MEMBERS[1], Shutdown::Crash);
             simulation.run_seconds(20);
-        }),
-        ("is behind a trim without a broker", |simulation| {
-            simulation.stop_node(MEMBERS[1], Shutdown::Crash);
-            simulation.commit_bytes(3 * SEGMENT_BYTES);
-            simulation.wait_until(40, |it| {
-                it.get_disk_range(MEMBERS[0], TIMELINE).start.0 == 3 * SEGMENT_BYTES
-            });
-            simulation.stop_node(BROKER, Shutdown::Crash);
         }),
     ];
     for (cause, incident) in incidents {

@@ -44,8 +44,13 @@ impl TimelineWriter {
         if fetched.state.history.get_term() != self.term || !fetched.state.progress.is_verified {
             return;
         }
+        let trimmed_lsn = fetched.state.progress.start_lsn;
         for (node, replica) in self.membership.iter_nodes().zip(&mut self.replicas) {
             if std::mem::take(&mut replica.awaits_backfill) {
+                if replica.flush_lsn < Some(trimmed_lsn) {
+                    let body = RequestBody::Trimmed(trimmed_lsn);
+                    context.links.send_request(node, self.id, body);
+                }
                 let append = Append {
                     membership_version: self.membership.version,
                     term: self.term,
