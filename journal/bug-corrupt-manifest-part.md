@@ -6,15 +6,21 @@ Known from [the journal](incremental-manifest.md#a-corrupt-part), and listed by 
 
 **Cause.** A running node rewrites a corrupt part from memory. A start has no other copy.
 
-**Fix.** Each part ends with 16 interleaved parity blocks. A start restores a damaged range of up to 64 KiB from them, and then begins the same rewrite. Version 0.6.0 reads only a part's `length`,
-so it needs no format level. A second copy of each part would also survive a lost file, but doubles the manifest's writes and space.
+**First fix.** Each part ended with 16 interleaved parity blocks, which restored a damaged range of up to 64 KiB. A missing or truncated part, and any damage of the file `manifest`, still emptied the disk.
 
-**Cost.** Up to 64 KiB for each part.
+**Fix.** Every file of the manifest is stored twice, and the parity is deleted. A start takes each damaged block of a part from its copy, and then begins the rewrite. The scrubber reads both.
+A start from `manifest.copy` keeps every replica but counts as damaged, because that file is older after a crash between the two writes, or after 0.6.0 has run. Version 0.6.0 ignores the new names, so they need no format level.
 
-**What remains.** A missing or truncated part, a part that 0.6.0 has written, and the file `manifest` itself still empty the disk, which is then rebuilt from its peers.
-`known_issue_truncated_or_missing_part_without_a_repairer_or_at_a_start_leaves_the_disk_empty` and `known_issue_corrupt_manifest_leaves_the_disk_empty` show the first and the last.
+| Option | Verdict |
+|---|---|
+| Refuse to start | Without its index the bytes are unreadable anyway, so the node would only stay down until an operator wipes it |
+| Keep the timelines that the other parts describe completely | The oldest part has nearly all metadata, so little would survive its loss. The log's replay would also have to skip the dropped timelines |
+| A hard link to each part | Covers a removed name, and no damaged block |
 
-A second copy of the file `manifest` was considered, and not built. Parity inside it needs a format level, because 0.6.0 expects the checksum at its end. A separate file doubles the writes and syncs of each
-checkpoint, and 0.6.0 would leave it stale, so a disk that starts from it must count as damaged anyway. It would save the replicas only when two disks of a timeline fail at once.
+**Cost.** Twice the manifest's writes and space. A checkpoint has two more syncs, and one more for a new part, all in the background. In `merges_keep_the_parts_few_and_cost_in_proportion_to_the_changes`, merges write 35.6 MB for 10 MB of changes.
+In `large_appends_are_buffered_while_log_files_have_to_be_filled`, checkpoints write just over 1% of the log's bytes. Both tests' bounds were raised.
 
-**Test.** `start_restores_a_damaged_range_of_a_part_and_then_replaces_the_part`.
+**What remains.** A part that 0.6.0 has written has no copy until its next merge. The same damage in a file and in its copy is the loss of that disk.
+
+**Tests.** `truncated_or_missing_part_without_a_repairer_or_at_a_start_loses_nothing`, `corrupt_or_missing_manifest_leaves_the_disk_unverified_and_loses_nothing`, `outdated_copy_of_the_manifest_is_never_verified`,
+`part_and_its_copy_restore_each_other_unless_one_block_is_damaged_in_both`, `start_restores_a_damaged_range_of_a_part_and_then_replaces_the_part`.

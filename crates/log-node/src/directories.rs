@@ -30,7 +30,7 @@ fn is_own_name(name: &str) -> bool {
         "store-history",
     ]
     .contains(&stem)
-        || ["log", "manifest", "marker", "run"].contains(&extension)
+        || ["log", "manifest", "manifest-copy", "marker", "run"].contains(&extension)
 }
 
 /// Creates and checks the data and runtime directories, and makes them private.

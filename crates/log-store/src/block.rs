@@ -19,6 +19,8 @@ pub(crate) enum FileId {
     Run(u64),
     /// A part of the manifest. It has no extents, and shares its numbers with runs.
     Manifest(u64),
+    /// The same blocks as the part with that number. Version 0.6.0 writes none.
+    ManifestCopy(u64),
 }
 
 impl FileId {
@@ -27,6 +29,7 @@ impl FileId {
             (number, "log") => Self::Log(number.parse().ok()?),
             (number, "run") => Self::Run(number.parse().ok()?),
             (number, "manifest") => Self::Manifest(number.parse().ok()?),
+            (number, "manifest-copy") => Self::ManifestCopy(number.parse().ok()?),
             _ => return None,
         };
         (id.to_string() == name).then_some(id)
@@ -39,6 +42,7 @@ impl fmt::Display for FileId {
             Self::Log(number) => write!(formatter, "{number:012}.log"),
             Self::Run(number) => write!(formatter, "{number:012}.run"),
             Self::Manifest(number) => write!(formatter, "{number:012}.manifest"),
+            Self::ManifestCopy(number) => write!(formatter, "{number:012}.manifest-copy"),
         }
     }
 }
@@ -56,7 +60,9 @@ impl FileKey {
     fn compute_checksum(self, block_index: usize, payload: &[u8]) -> [u8; 4] {
         let file_code = match self.id {
             FileId::Log(number) => number << 1,
-            FileId::Run(number) | FileId::Manifest(number) => number << 1 | 1,
+            FileId::Run(number) | FileId::Manifest(number) | FileId::ManifestCopy(number) => {
+                number << 1 | 1
+            }
         };
         let address = u128::from(file_code) << 64 | block_index as u128;
         let mask = xxhash_rust::xxh3::xxh3_64_with_seed(&address.to_le_bytes(), self.salt);

@@ -18,7 +18,7 @@ use crate::block::FileId;
 use crate::changes::CapturedTimeline;
 use crate::debt::PACED_BACKLOG_PERCENT;
 use crate::index::{Index, LogCursor, Selector};
-use crate::manifest::{Boot, MANIFEST_NAME, encode_manifest};
+use crate::manifest::{Boot, MANIFEST_COPY_NAME, MANIFEST_NAME, encode_manifest};
 use crate::manifest_entry::{Entry, merge_sequences, to_pieces};
 use crate::manifest_parts::write_part;
 use crate::policy::{Activity, is_release_due};
@@ -164,9 +164,11 @@ impl Compactor {
         self.shared
             .directory
             .replace_file(MANIFEST_NAME, &manifest)?;
+        // Even if the disk is too full for the copy, the checkpoint frees its files.
+        let copy_result = (self.shared.directory).replace_file(MANIFEST_COPY_NAME, &manifest);
         self.shared
             .manifest_bytes
-            .store(manifest.len() as u64, Relaxed);
+            .store(2 * manifest.len() as u64, Relaxed);
         let mut state = self.shared.state.lock();
         state.checkpoint_position = cursor.position;
         state.buffer_limit =
@@ -182,7 +184,7 @@ impl Compactor {
             self.shared.state.lock().index.remove_file(id);
             self.shared.log_files.recycle_file(id)?;
         }
-        Ok(())
+        copy_result
     }
 
     /// Moves the buffered extents of `timelines` to a new run, there and in the live index.

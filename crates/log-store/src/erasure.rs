@@ -102,7 +102,7 @@ impl Merger {
             (pass.remaining_files, pass.due_time) = (None, Some(now + PASS_INTERVAL));
             return self.compactor.lock().finish_erasure();
         };
-        if let FileId::Manifest(_) = id {
+        if let FileId::Manifest(_) | FileId::ManifestCopy(_) = id {
             return self.replace_parts();
         }
         let is_sealed = shared.state.lock().index.cursor.is_sealed(id);

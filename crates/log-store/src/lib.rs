@@ -58,7 +58,6 @@ mod manifest_repair;
 mod marker;
 mod merger;
 mod pacer;
-mod parity;
 mod policy;
 mod reader;
 mod recovery;

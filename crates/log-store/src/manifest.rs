@@ -22,6 +22,8 @@ use crate::{Corruption, FileSystem, OsFileSystem, StoreError};
 
 pub(crate) const IDENTITY_NAME: &str = "identity";
 pub(crate) const MANIFEST_NAME: &str = "manifest";
+/// Written after each manifest. It is older after a crash in between, or after version 0.6.0 has run.
+pub(crate) const MANIFEST_COPY_NAME: &str = "manifest.copy";
 const MAGIC: &[u8; 8] = b"WALBSTOR";
 
 /// The owner of a data directory.
@@ -200,7 +202,7 @@ pub(crate) struct Manifest {
     /// The metadata of the timeline in each slot of `index`.
     pub(crate) metadata: Vec<Bytes>,
     pub(crate) recent_entries: Bytes,
-    /// The damage of a part that its parity has restored.
+    /// The damage of a part that its copy has restored.
     pub(crate) corruption: Option<Corruption>,
 }
 

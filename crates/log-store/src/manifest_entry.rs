@@ -28,7 +28,9 @@ impl StoredLocation {
         );
         match location.to_file() {
             Some(FileId::Log(number)) => Self::Log(number),
-            Some(FileId::Run(number) | FileId::Manifest(number)) => Self::Run(number),
+            Some(FileId::Run(number) | FileId::Manifest(number) | FileId::ManifestCopy(number)) => {
+                Self::Run(number)
+            }
             None => Self::Gap,
         }
     }

@@ -1,6 +1,7 @@
 //! The files that hold the manifest's older entries, and the merges that keep them few.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -10,7 +11,6 @@ use crate::block::{BlockSink, BlockWriter, FileId, FileKey, PAYLOAD_SIZE, get_bl
 use crate::directory::{Directory, OutputFile, ReadRequest, ReadWindow};
 use crate::manifest_entry::{Pieces, merge_sequences};
 use crate::merger::Merger;
-use crate::parity::Parity;
 use crate::run_writer::WRITE_BLOCK_COUNT;
 use crate::shared::Shared;
 use crate::timeline::Copier;
@@ -20,7 +20,8 @@ const READ_SIZE: usize = WRITE_BLOCK_COUNT * PAYLOAD_SIZE;
 /// A checkpoint must have written its part before the next one is due.
 const DUE_BACKLOG_PERCENT: u64 = 80;
 
-/// A file whose payload is one sequence of entries of `length` bytes, and then its [parity](crate::parity).
+/// A file whose payload is one sequence of entries of `length` bytes. It is stored twice, because a
+/// start has no other source of those entries.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub(crate) key: FileKey,
@@ -28,38 +29,71 @@ pub(crate) struct Part {
 }
 
 impl Part {
-    pub(crate) fn read_pieces(self, directory: &Directory) -> Pieces<'_> {
-        let mut window = ReadWindow::default();
-        Box::new((0..self.length).step_by(READ_SIZE).map(move |offset| {
-            let request = ReadRequest {
-                key: self.key,
-                range: offset..self.length.min(offset + READ_SIZE),
-                mode: OpenMode::ReadDirect,
-                readahead_block_count: 0,
-            };
-            let mut piece = Vec::with_capacity(request.range.len());
-            window.read_payload(directory, &request, &mut piece)?;
-            Ok(Bytes::from(piece))
-        }))
+    pub(crate) fn to_copy(self) -> Self {
+        let id = match self.key.id {
+            FileId::Manifest(number) => FileId::ManifestCopy(number),
+            id => id,
+        };
+        let key = FileKey { id, ..self.key };
+        Self { key, ..self }
     }
 
-    /// Like [`Self::read_pieces`], but restores corrupt blocks from the parity, and then sets `corruption`.
+    pub(crate) fn get_files(&self) -> [FileId; 2] {
+        [self.key.id, self.to_copy().key.id]
+    }
+
+    fn iter_piece_ranges(self) -> impl Iterator<Item = Range<usize>> {
+        let offsets = (0..self.length).step_by(READ_SIZE);
+        offsets.map(move |offset| offset..self.length.min(offset + READ_SIZE))
+    }
+
+    fn read_range(
+        self,
+        directory: &Directory,
+        window: &mut ReadWindow,
+        range: Range<usize>,
+    ) -> Result<Bytes, StoreError> {
+        let mut piece = Vec::with_capacity(range.len());
+        let request = ReadRequest {
+            key: self.key,
+            range,
+            mode: OpenMode::ReadDirect,
+            readahead_block_count: 0,
+        };
+        window.read_payload(directory, &request, &mut piece)?;
+        Ok(piece.into())
+    }
+
+    pub(crate) fn read_pieces(self, directory: &Directory) -> Pieces<'_> {
+        let mut window = ReadWindow::default();
+        let ranges = self.iter_piece_ranges();
+        Box::new(ranges.map(move |range| self.read_range(directory, &mut window, range)))
+    }
+
+    /// Like [`Self::read_pieces`], but takes damaged blocks from the copy, and then sets `corruption`.
     pub(crate) fn restore_pieces<'a>(
         self,
         directory: &'a Directory,
         corruption: &'a OnceCell<Corruption>,
     ) -> Pieces<'a> {
-        let pieces = self.read_pieces(directory).zip((0..).step_by(READ_SIZE));
-        Box::new(pieces.map(move |(piece, offset)| {
+        let pieces = self.read_pieces(directory).zip(self.iter_piece_ranges());
+        Box::new(pieces.map(move |(piece, range)| {
             let Err(StoreError::Corrupt(cause)) = piece else {
                 return piece;
             };
             _ = corruption.set(cause);
-            let (range, mut piece) = (offset..self.length.min(offset + READ_SIZE), Vec::new());
+            let (mut window, mut piece) = (ReadWindow::default(), Vec::new());
             for index in get_block_range(&range) {
-                piece.extend(self.restore_block(directory, index)?);
+                let block = index * PAYLOAD_SIZE..range.end.min((index + 1) * PAYLOAD_SIZE);
+                let payload = match self
+                    .to_copy()
+                    .read_range(directory, &mut window, block.clone())
+                {
+                    Err(StoreError::Corrupt(_)) => self.read_range(directory, &mut window, block),
+                    result => result,
+                };
+                piece.extend(payload?);
             }
-            piece.truncate(range.len());
             Ok(piece.into())
         }))
     }
@@ -67,8 +101,8 @@ impl Part {
 
 pub(crate) struct PartSink<'a> {
     shared: &'a Shared,
-    file: OutputFile,
-    parity: Parity,
+    /// The part and its copy.
+    files: [OutputFile; 2],
     /// The thread whose pace applies. `None` if there are no pauses.
     copier: Option<Copier>,
     /// When the work since the last pause began.
@@ -81,8 +115,9 @@ impl BlockSink for PartSink<'_> {
     }
 
     fn write_blocks(&mut self, blocks: &mut [u8]) -> Result<usize, StoreError> {
-        let size = self.file.write_blocks(blocks)?;
-        self.parity.add_blocks(&blocks[..size]);
+        let [file, copy] = &mut self.files;
+        let size = file.write_blocks(blocks)?;
+        copy.write_blocks(&mut blocks[..size])?;
         match self.copier {
             Some(Copier::Checkpoint) => self
                 .shared
@@ -105,27 +140,28 @@ pub(crate) fn write_part(
         id: FileId::Manifest(shared.allocate_number()),
         salt: shared.state.lock().index.cursor.salt,
     };
-    let mut writer = BlockWriter::new(PartSink {
-        shared,
-        file: OutputFile::open(&shared.directory, key, OpenMode::WriteDirect, u64::MAX)?,
-        parity: Parity::default(),
-        copier,
-        work_start: Instant::now(),
-    });
-    let result = write_entries(&mut writer).and_then(|length| {
+    let part = Part { key, length: 0 };
+    let open_file =
+        |part: Part| OutputFile::open(&shared.directory, part.key, OpenMode::WriteDirect, u64::MAX);
+    let write_files = || {
+        let mut writer = BlockWriter::new(PartSink {
+            shared,
+            files: [open_file(part)?, open_file(part.to_copy())?],
+            copier,
+            work_start: Instant::now(),
+        });
+        let length = write_entries(&mut writer)?;
         writer.flush_blocks()?;
-        let parity = std::mem::take(&mut writer.sink.parity);
-        writer.write_payload(&parity.payload)?;
-        writer.flush_blocks()?;
-        writer.sink.file.sync_data()?;
+        (writer.sink.files.iter()).try_for_each(OutputFile::sync_data)?;
         Ok(Part { key, length })
-    });
-    if result.is_err()
-        && let Err(error) = shared.directory.remove_file(key.id)
-    {
-        shared.record_failure(&error);
-    }
-    result
+    };
+    write_files().inspect_err(|_| {
+        for id in part.get_files() {
+            if let Err(error) = shared.directory.remove_file(id) {
+                shared.record_failure(&error);
+            }
+        }
+    })
 }
 
 /// Returns the index from which `parts` are due for a merge. A part waits until the later ones are
@@ -173,7 +209,7 @@ impl Merger {
         let inputs = parts.splice(start..start + inputs.len(), [part]);
         compactor
             .merged_parts
-            .extend(inputs.map(|part| part.key.id));
+            .extend(inputs.flat_map(|part| part.get_files()));
         Ok(())
     }
 }

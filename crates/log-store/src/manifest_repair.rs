@@ -55,7 +55,8 @@ impl Compactor {
         let mut state = self.shared.state.lock();
         if let Some(repair) = state.index.manifest_repair.take() {
             let parts = state.index.manifest_parts.drain(..repair.part_count);
-            self.merged_parts.extend(parts.map(|part| part.key.id));
+            self.merged_parts
+                .extend(parts.flat_map(|part| part.get_files()));
             drop(state);
             tracing::error!(corruption = %repair.corruption, "rewrote the manifest from memory");
         }

@@ -10,7 +10,9 @@ use crate::block::{BLOCK_SIZE, FileId, FileKey, PAYLOAD_SIZE, get_block_range};
 use crate::directory::{Directory, ReadRequest, ReadWindow};
 use crate::frame::{FrameHeader, decode_operations};
 use crate::index::{Index, LogCursor};
-use crate::manifest::{Boot, Envelope, IDENTITY_NAME, MANIFEST_NAME, Manifest, read_envelope};
+use crate::manifest::{
+    Boot, Envelope, IDENTITY_NAME, MANIFEST_COPY_NAME, MANIFEST_NAME, Manifest, read_envelope,
+};
 use crate::marker::Marker;
 use crate::{Corruption, Identity, OpenMode, StoreError};
 
@@ -103,12 +105,9 @@ pub(crate) fn recover_index(
         read_own_envelope(directory, IDENTITY_NAME, identity),
         &mut reason,
     )?;
-    let manifest = read_own_envelope(directory, MANIFEST_NAME, identity).and_then(|envelope| {
-        envelope
-            .map(|envelope| Manifest::load(directory, &envelope))
-            .transpose()
-    });
-    let Some(mut manifest) = extract_corruption(manifest, &mut reason)? else {
+    let envelope = read_manifest_envelope(directory, identity, &mut reason)?;
+    let manifest = envelope.map(|envelope| Manifest::load(directory, &envelope));
+    let Some(mut manifest) = extract_corruption(manifest.transpose(), &mut reason)? else {
         let reason = reason.unwrap_or(UnverifiedReason::EmptyDirectory);
         return Ok((Manifest::default(), Verification::Unverified(reason)));
     };
@@ -171,6 +170,27 @@ pub(crate) fn recover_index(
         scanner.truncate_corrupt_timelines(index)?;
     }
     Ok((manifest, verification))
+}
+
+/// Returns the manifest's own file, or else its copy. That may be older, so it sets `reason`.
+fn read_manifest_envelope(
+    directory: &Directory,
+    identity: Identity,
+    reason: &mut Option<UnverifiedReason>,
+) -> Result<Option<Envelope>, StoreError> {
+    let mut read_file =
+        |name| extract_corruption(read_own_envelope(directory, name, identity), reason);
+    if let Some(envelope) = read_file(MANIFEST_NAME)? {
+        return Ok(Some(envelope));
+    }
+    let copy = read_file(MANIFEST_COPY_NAME)?;
+    if copy.is_some() {
+        reason.get_or_insert(UnverifiedReason::Corrupt(Corruption {
+            path: directory.path.join(MANIFEST_NAME),
+            cause: "the file is missing".into(),
+        }));
+    }
+    Ok(copy)
 }
 
 /// Returns `None` if the file `name` does not exist.

@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 
 use crate::block::{FileId, PAYLOAD_SIZE};
 use crate::directory::{ReadRequest, ReadWindow};
+use crate::manifest_parts::Part;
 use crate::shared::Shared;
 use crate::{OpenMode, StoreError};
 
@@ -75,8 +76,12 @@ impl Scrubber {
         // Only this thread begins a repair, or otherwise makes a part obsolete.
         if let Some(part) = parts.iter().find(|part| part.key.id == id) {
             let mut start_time = Instant::now();
-            let part = part.include_parity(&shared.directory);
-            return part.read_pieces(&shared.directory).try_for_each(|piece| {
+            let has_file = |copy: &Part| shared.directory.get_file_size(copy.key.id) > 0;
+            let parts = [*part]
+                .into_iter()
+                .chain(Some(part.to_copy()).filter(has_file));
+            let mut pieces = parts.flat_map(|part| part.read_pieces(&shared.directory));
+            return pieces.try_for_each(|piece| {
                 shared.pace_merge(start_time);
                 start_time = Instant::now();
                 piece.map(drop)

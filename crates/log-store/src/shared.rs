@@ -78,7 +78,9 @@ impl Shared {
             .into_iter()
             .chain(index.files.keys().copied());
         let numbers = files.filter_map(|id| match id {
-            FileId::Run(number) | FileId::Manifest(number) => Some(number + 1),
+            FileId::Run(number) | FileId::Manifest(number) | FileId::ManifestCopy(number) => {
+                Some(number + 1)
+            }
             FileId::Log(_) => None,
         });
         let next_number = numbers.max().unwrap_or(0);
@@ -178,7 +180,9 @@ impl State {
             && let Some(id) = FileId::parse_name(&name.to_string_lossy())
         {
             match id {
-                FileId::Manifest(_) => self.index.begin_manifest_repair(corruption),
+                FileId::Manifest(_) | FileId::ManifestCopy(_) => {
+                    self.index.begin_manifest_repair(corruption)
+                }
                 _ => _ = files.insert(id, corruption.clone()),
             }
             return true;

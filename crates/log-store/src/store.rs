@@ -22,6 +22,7 @@ use crate::index::LogCursor;
 use crate::log_end::LogEndWriter;
 use crate::log_writer::LogWriter;
 use crate::manifest::{Boot, IDENTITY_NAME, Manifest, encode_envelope};
+use crate::manifest_parts::Part;
 use crate::marker::Marker;
 use crate::merger::{Merger, run_merges};
 use crate::policy::{Activity, Limits};
@@ -444,10 +445,11 @@ impl LogStore {
         directory.sync_entries()?;
         let (obsolete_files, unused_logs): (Vec<_>, Vec<_>) = {
             let index = &state.lock().index;
+            let part_files = Vec::from_iter(index.manifest_parts.iter().flat_map(Part::get_files));
             let files = directory.list_files().into_iter();
             files
                 .filter(|id| !index.files.contains_key(id))
-                .filter(|&id| index.manifest_parts.iter().all(|part| part.key.id != id))
+                .filter(|id| !part_files.contains(id))
                 .partition(|&id| index.cursor.is_sealed(id))
         };
         for id in obsolete_files {

@@ -60,7 +60,9 @@ impl Location {
     pub(crate) fn from_file(id: FileId) -> Self {
         match id {
             FileId::Log(number) => Self::new(Self::LOG_TAG, number),
-            FileId::Run(number) | FileId::Manifest(number) => Self::new(Self::RUN_TAG, number),
+            FileId::Run(number) | FileId::Manifest(number) | FileId::ManifestCopy(number) => {
+                Self::new(Self::RUN_TAG, number)
+            }
         }
     }
 

@@ -300,7 +300,7 @@ fn scrubber_finds_exactly_the_damage_that_a_read_or_a_start_would_find() {
             reader.read_range(*id, range).is_err()
         });
         let parts = reader.shared.state.lock().index.manifest_parts.clone();
-        let is_part = parts.iter().any(|part| Some(part.key.id) == id);
+        let is_part = (parts.iter().flat_map(|part| part.get_files())).any(|file| Some(file) == id);
         assert_eq!(is_damaged, is_unreadable || is_part, "seed {seed}");
         outcome_counts[usize::from(is_damaged)] += 1;
     }

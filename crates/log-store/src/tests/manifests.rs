@@ -10,7 +10,7 @@ use super::corruption::edit_files;
 use super::fixture::Fixture;
 use super::model::generate_bytes;
 use crate::block::FileId;
-use crate::manifest::{MANIFEST_NAME, read_envelope};
+use crate::manifest::{MANIFEST_COPY_NAME, MANIFEST_NAME, read_envelope};
 use crate::policy::{Activity, Limits};
 use crate::timeline::{Extent, Timeline};
 use crate::{StoreError, UnverifiedReason, Verification};
@@ -99,8 +99,9 @@ fn merges_keep_the_parts_few_and_cost_in_proportion_to_the_changes() {
         merged_bytes += reader.get_usage().written_bytes - initial_bytes;
     }
     let changed_bytes = (checkpoint_count * change_count) as u64 * METADATA_LENGTH as u64;
+    // Each part is stored twice.
     assert!(
-        (1..2 * changed_bytes).contains(&merged_bytes),
+        (1..2 * changed_bytes).contains(&(merged_bytes / 2)),
         "{merged_bytes}"
     );
     fixture.assert_power_loss_recovery();
@@ -193,7 +194,7 @@ fn running_store_replaces_a_damaged_part_and_loses_nothing() {
 }
 
 #[test]
-fn known_issue_truncated_or_missing_part_without_a_repairer_or_at_a_start_leaves_the_disk_empty() {
+fn truncated_or_missing_part_without_a_repairer_or_at_a_start_loses_nothing() {
     for (kind, is_merged) in (1..3).flat_map(|kind| [(kind, false), (kind, true)]) {
         let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
         damage_part(&fixture, kind);
@@ -202,27 +203,65 @@ fn known_issue_truncated_or_missing_part_without_a_repairer_or_at_a_start_leaves
             let store = fixture.get_store();
             assert!(matches!(store.check_failure(), Err(StoreError::Corrupt(_))));
         }
-        assert!(matches!(
-            fixture.recover_store(),
-            Verification::Unverified(UnverifiedReason::Corrupt(_))
-        ));
-        assert!(fixture.model.timelines.is_empty());
-        assert_eq!(count_parts(&fixture), 0);
+        let expected = fixture.model.clone();
+        fixture.recover_store();
+        assert!(fixture.model == expected, "the start has lost timelines");
+        fixture.assert_verified_restart();
     }
 }
 
 #[test]
-fn known_issue_corrupt_manifest_leaves_the_disk_empty() {
-    for is_corrupt in [false, true] {
-        let mut fixture = create_fixture(FormatLevel::LATEST, 10);
+fn part_and_its_copy_restore_each_other_unless_one_block_is_damaged_in_both() {
+    for (copy_offset, expected_count) in [(305_000, 5000), (300_000, 0)] {
+        let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
+        damage_part(&fixture, 0);
         edit_files(&fixture, |files| {
-            files.get_mut(MANIFEST_NAME).unwrap()[40] ^= u8::from(is_corrupt);
+            let copy = files
+                .iter_mut()
+                .find(|(name, _)| name.ends_with(".manifest-copy"));
+            copy.unwrap().1[copy_offset] ^= 1;
         });
-        let verification = fixture.recover_store();
-        assert_eq!(verification.has_new_corruption(), is_corrupt);
-        let expected_count = if is_corrupt { 0 } else { 10 };
+        let has_corruption = fixture.recover_store().has_new_corruption();
+        assert_eq!(has_corruption, expected_count == 0);
         assert_eq!(fixture.model.timelines.len(), expected_count);
     }
+}
+
+#[test]
+fn corrupt_or_missing_manifest_leaves_the_disk_unverified_and_loses_nothing() {
+    for level in [FormatLevel::POSITIONAL, FormatLevel::LATEST] {
+        for is_missing in [false, true] {
+            let mut fixture = create_fixture(level, 5000);
+            fixture.append_bytes(0..10, 10);
+            edit_files(&fixture, |files| match is_missing {
+                true => drop(files.remove(MANIFEST_NAME)),
+                false => files.get_mut(MANIFEST_NAME).unwrap()[40] ^= 1,
+            });
+            let expected = fixture.model.clone();
+            assert!(fixture.recover_store().has_new_corruption());
+            assert!(fixture.model == expected, "the start has lost timelines");
+            fixture.assert_verified_restart();
+        }
+    }
+}
+
+#[test]
+fn outdated_copy_of_the_manifest_is_never_verified() {
+    let mut fixture = create_fixture(FormatLevel::LATEST, 10);
+    let backup = fixture.file_system.lock_disk().take_snapshot();
+    fixture.assert_verified_restart();
+    fixture.append_bytes(0..10, 10);
+    edit_files(&fixture, |files| {
+        files.insert(
+            MANIFEST_COPY_NAME.into(),
+            backup[MANIFEST_COPY_NAME].clone(),
+        );
+        files.remove(MANIFEST_NAME);
+    });
+    assert!(matches!(
+        fixture.recover_store(),
+        Verification::Unverified(UnverifiedReason::Corrupt(_))
+    ));
 }
 
 #[test]
@@ -275,11 +314,12 @@ fn part_of_an_older_backup_is_refused() {
     backup.retain(|name, _| name.ends_with(".manifest"));
     replace_metadata(&mut fixture, 0..5000);
     fixture.write_checkpoint();
+    let old_part = backup.into_values().next().unwrap();
     edit_files(&fixture, |files| {
-        let last_part = files
-            .iter_mut()
-            .rfind(|(name, _)| name.ends_with(".manifest"));
-        *last_part.unwrap().1 = backup.into_values().next().unwrap();
+        for suffix in [".manifest", ".manifest-copy"] {
+            let last_part = files.iter_mut().rfind(|(name, _)| name.ends_with(suffix));
+            last_part.unwrap().1.clone_from(&old_part);
+        }
     });
     assert!(fixture.recover_store().has_new_corruption());
 }

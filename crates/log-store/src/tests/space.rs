@@ -417,7 +417,7 @@ fn large_appends_are_buffered_while_log_files_have_to_be_filled() {
         assert!(filled_bytes < log_bytes * 2 / 5, "{filled_bytes}");
         let copied_bytes = get_written_bytes() - log_bytes - filled_bytes;
         assert!(
-            !is_trimmed || copied_bytes < log_bytes / 100,
+            !is_trimmed || copied_bytes < log_bytes / 80,
             "{copied_bytes}"
         );
         fixture.assert_power_loss_recovery();
