@@ -12,4 +12,14 @@
 
 **Test.** `clock_of_a_branchs_creator_decides_no_answer`, `branch_of_a_deleted_parent_dates_only_its_own_creation`, `segments_date_the_log_while_the_store_refuses_the_clock_probe`.
 
-**Rejected.** Descending by LSN alone would refuse even the present for an unwritten branch whose parent is deleted. It also answered below the fork just after a creation, because replicas date a commit up to a second late. For that second, the creator's time counts if the source confirms it, so a creator's clock that is behind by under a second still shifts the answer by that much: `known_issue_branch_answers_early_by_the_subsecond_lag_of_its_creators_clock`.
+**Rejected.** Descending by LSN alone would refuse even the present for an unwritten branch whose parent is deleted.
+
+## The second after a creation
+
+Replicas date a commit up to a second late. For that second, the creator's time counted if the source confirmed it, so a creator's clock that was behind by under a second gave an exact answer with later bytes.
+
+**Fix.** That rule is deleted. The nodes' samples cannot tell a creation just before the time from one just after it, so the source answers until a replica has dated the branch.
+
+**Cost.** For up to a second after a creation, the answer can be below the fork. It still covers every byte that was acknowledged a second earlier, as for any timeline.
+
+**Test.** `subsecond_lag_of_a_creators_clock_adds_no_later_byte_to_an_answer`.

@@ -11,6 +11,7 @@ but an idle timeline has none that the search may use. So the delay equals the c
 
 **Cost.** No request or format changes. While an uploader's time is in the future, only the store's clock protects that segment.
 
-**What remains.** A directory store keeps only the later of the two times, so there the delay stays.
+**On a directory store,** the modification time is the later of the two, so the delay stayed. If it is in the future, the file's change time now stands for the store's: only the file server sets it, and a copy or `chmod` only makes it later.
+The test is `file_whose_upload_time_is_in_the_future_is_dated_by_its_file_server`.
 
 **Test.** `only_an_upload_time_in_the_future_yields_to_the_stores`. It was not run without the fix. The scenario failed 3 of 12 parallel runs before, one of them at `c8337474`, and none of 12 after.

@@ -1,18 +1,20 @@
-//! The times of segments, on the store's clock and on the uploader's.
+//! The times of segments and repairs, on the store's clock and on the uploader's.
 //!
 //! A segment is as young as either clock shows, so one wrong clock cannot date it before its commit.
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
-use object_store::PutOptions;
+use object_store::{Attributes, PutOptions};
 use walbroker_catalog::{Catalog, TimelineSpec};
-use walbroker_core::NodeId;
+use walbroker_core::{NodeId, TimelineId};
 use walbroker_retention_core::SegmentSearch;
 
-use crate::keys::{PROBES_PREFIX, format_segment_key};
+use crate::blocking::run_blocking;
+use crate::keys::{PROBES_PREFIX, TIMES_PREFIX, format_segment_key};
 use crate::segments::UPLOAD_TIME_ATTRIBUTE;
 use crate::store::ObjectPart;
 use crate::{RemoteStore, StoreError};
@@ -44,7 +46,26 @@ pub(crate) fn raise_modification_time(file: &File, unix_seconds: u64) -> io::Res
     file.sync_all()
 }
 
+fn format_repair_key(timeline: TimelineId) -> String {
+    format!("{TIMES_PREFIX}repairs/{timeline}")
+}
+
 impl RemoteStore {
+    /// Invalidates the commit times of `timeline` so far, on every node that has ever had a replica.
+    /// The call precedes a repair, which gives their LSNs to new bytes.
+    pub async fn record_repair(&self, timeline: TimelineId) -> Result<(), StoreError> {
+        let attributes =
+            Attributes::from_iter([(UPLOAD_TIME_ATTRIBUTE, get_unix_seconds().to_string())]);
+        let content = Bytes::from_static(b"repair");
+        (self.send_put(&format_repair_key(timeline), content, attributes.into())).await
+    }
+
+    /// Returns the Unix time in seconds of the last [`Self::record_repair`] of `timeline`.
+    pub async fn find_repair_time(&self, timeline: TimelineId) -> Result<Option<u64>, StoreError> {
+        let part = self.read_metadata(&format_repair_key(timeline)).await?;
+        Ok(part.and_then(|part| self.find_segment_time(&part, Some(0))))
+    }
+
     /// Compares the clocks by writing a probe.
     pub async fn read_clocks(&self, node: NodeId) -> Result<ClockReading, StoreError> {
         let key = format!("{PROBES_PREFIX}clock-{node}");
@@ -96,11 +117,20 @@ impl RemoteStore {
 
     /// Returns `None` if `key` is absent, or the store states no time.
     async fn read_metadata(&self, key: &str) -> Result<Option<ObjectPart>, StoreError> {
-        match self.read_header(key).await {
-            Ok(part) => Ok(Some(part).filter(|part| part.modified_seconds > 0)),
-            Err(StoreError::NotFound { .. }) => Ok(None),
-            Err(error) => Err(error),
+        let mut part = match self.read_header(key).await {
+            Err(StoreError::NotFound { .. }) => return Ok(None),
+            result => result?,
+        };
+        // A file's modification time can be the uploader's, but only its file server sets the change time.
+        if let Some(path) = self.get_directory().map(|directory| directory.join(key))
+            && part.modified_seconds > (get_unix_seconds() + MAX_CLOCK_SKEW_SECONDS) as i64
+            && let Ok(metadata) = run_blocking(move || path.metadata()).await
+        {
+            let upload_time = part.modified_seconds.to_string();
+            (part.attributes).insert(UPLOAD_TIME_ATTRIBUTE, upload_time.into());
+            part.modified_seconds = part.modified_seconds.min(metadata.ctime());
         }
+        Ok(Some(part).filter(|part| part.modified_seconds > 0))
     }
 }
 
@@ -132,6 +162,21 @@ mod tests {
                 Some(expected_seconds)
             );
         }
+    }
+
+    #[tokio::test]
+    async fn file_whose_upload_time_is_in_the_future_is_dated_by_its_file_server() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RemoteStore::open(&crate::StoreSettings::from_directory(&directory)).unwrap();
+        // The file system's clock is coarser.
+        let (path, start_seconds) = (directory.path().join("segment"), get_unix_seconds() - 1);
+        std::fs::write(&path, "bytes").unwrap();
+        raise_modification_time(&File::open(path).unwrap(), start_seconds + 3600).unwrap();
+        let part = store.read_metadata("segment").await.unwrap().unwrap();
+        let seconds = store.find_segment_time(&part, Some(0)).unwrap();
+        assert!((start_seconds..=get_unix_seconds()).contains(&seconds));
+        let unchecked_seconds = store.find_segment_time(&part, None);
+        assert_eq!(unchecked_seconds, Some(start_seconds + 3600));
     }
 
     #[test]

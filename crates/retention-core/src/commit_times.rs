@@ -97,6 +97,11 @@ impl CommitSeries {
             || (self.tail).is_some_and(|tail| tail.deadline_millis <= unix_millis)
     }
 
+    /// Returns whether the replica has been late by `unix_millis`, as after its removal from the node.
+    pub(crate) fn has_been_late(&self, unix_millis: u64) -> bool {
+        !self.late_periods.is_empty() || self.is_late(unix_millis)
+    }
+
     fn add_commit(&mut self, slot: u64, lsn: Lsn) {
         let (last_slot, last_lsn) = self.last_sample;
         if slot > last_slot {

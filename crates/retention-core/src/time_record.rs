@@ -37,6 +37,25 @@ pub struct RecentSeries {
 }
 
 impl RecentSeries {
+    /// Returns whether the node may have been without the replica during these windows.
+    pub fn may_have_absence(&self) -> bool {
+        let end_millis = self.windows.last().map_or(0, |(period, _)| period.end);
+        let mut series = self
+            .windows
+            .iter()
+            .filter_map(|(_, series)| series.as_ref());
+        series.any(|series| series.has_been_late(end_millis))
+    }
+
+    /// Drops the windows that start before `unix_millis`. An empty one replaces the open window.
+    pub fn discard_windows_before(&mut self, unix_millis: u64) {
+        let end_millis = self.windows.last().map_or(0, |(period, _)| period.end);
+        (self.windows).retain(|(period, _)| period.start >= unix_millis);
+        if self.windows.is_empty() {
+            self.windows.push((end_millis..end_millis, None));
+        }
+    }
+
     /// Returns those of the sorted `stored_periods` that precede the windows in memory. Periods that
     /// overlap are from processes with different clocks, so none of them counts.
     pub fn select_stored_periods(&self, stored_periods: &[Range<u64>]) -> Vec<Range<u64>> {

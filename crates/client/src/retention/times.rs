@@ -18,8 +18,6 @@ use crate::{Client, ClientError};
 const NODE_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long two exact answers that differ wait for the third, which outvotes a clock that was behind.
 const THIRD_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// Replicas date a commit by then, and accept a time that is this far in the future.
-const DATING_DELAY_MILLIS: u64 = 900;
 
 /// The result of [`Client::find_lsn`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -59,9 +57,6 @@ impl Client {
         let (mut answer, mut origin) = self.find_own_lsn(timeline, time).await?;
         // Until its first own byte, a branch has the log of its source, up to the fork.
         while let Some(branch) = origin {
-            if self.is_fork_confirmed(&branch, time).await {
-                break;
-            }
             let source_answer;
             (source_answer, origin) = match self.find_own_lsn(branch.source, time).await {
                 Err(ClientError::Catalog(_)) => {
@@ -75,18 +70,6 @@ impl Client {
             }
         }
         Ok(answer)
-    }
-
-    /// Returns whether `time` directly follows the creation of `branch`, when the replicas have not dated
-    /// its last byte yet. The creator's clock then decides, if the source shows that it was right.
-    async fn is_fork_confirmed(&self, branch: &Branch, time: SystemTime) -> bool {
-        let end_millis = branch.unix_millis.saturating_add(DATING_DELAY_MILLIS);
-        if !(branch.unix_millis..end_millis).contains(&to_unix_millis(time)) {
-            return false;
-        }
-        let end_time = SystemTime::UNIX_EPOCH + Duration::from_millis(end_millis);
-        let result = self.find_own_lsn(branch.source, end_time).await;
-        result.is_ok_and(|(answer, origin)| answer.lsn >= branch.fork_lsn && origin.is_none())
     }
 
     /// Returns the answer of the members of `timeline`. With its origin, that answer is the fork, which

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::sync::{mpsc, oneshot};
 use walbroker_catalog::TimelineSpec;
 use walbroker_core::progress::CommitSample;
-use walbroker_core::{NodeId, TimelineId};
+use walbroker_core::{MembershipVersion, NodeId, TimelineId};
 use walbroker_remote_store::{RemoteStore, StoreError};
 use walbroker_retention_core::{
     CommitSeries, LsnAtTime, RecentSeries, SegmentSearch, StoreTask, TimeRecord, find_later_window,
@@ -129,15 +129,15 @@ impl Retention {
         let (progress, bounds) = state.await.flatten().context("the node has no replica")?;
         let (sender, receiver) = oneshot::channel();
         _ = self.times.send(TimeMessage::Lookup(spec.id, sender));
-        let recent_series = receiver.await.context("the node is stopping")?;
-        let search = async |stored_periods: Vec<Range<u64>>| {
+        let mut recent_series = receiver.await.context("the node is stopping")?;
+        let search = async |stored_periods: Vec<Range<u64>>, recent_series: &RecentSeries| {
             let recent_periods = recent_series
                 .windows
                 .iter()
                 .map(|(period, _)| period.clone());
             let periods = Vec::from_iter(stored_periods.iter().cloned().chain(recent_periods));
             let find_series =
-                |indexes| self.find_series(spec.id, &stored_periods, &recent_series, indexes);
+                |indexes| self.find_series(spec.id, &stored_periods, recent_series, indexes);
             let first_index = find_later_window(&periods, unix_millis);
             let later = find_series((first_index..periods.len()).collect()).await?;
             let later = later.as_ref().map(|(index, series)| (*index, series));
@@ -149,11 +149,22 @@ impl Retention {
             let earlier = earlier.as_ref().map(|(index, series)| (*index, series));
             Ok(find_lsn(&periods, unix_millis, later, earlier, bounds))
         };
-        // The last minutes need no store.
-        let (store, mut answer) = (self.catalog.get_store(), search(Vec::new()).await?);
-        if !answer.is_exact && recent_series.is_store_valid {
-            let stored_periods = store.list_time_windows(self.node).await?;
-            answer = search(recent_series.select_stored_periods(&stored_periods)).await?;
+        // The last minutes need no store, unless the node may have missed a repair in them.
+        let store = self.catalog.get_store();
+        let mut answer = search(Vec::new(), &recent_series).await?;
+        let has_moved = spec.membership.version > MembershipVersion(1);
+        if (!answer.is_exact && recent_series.is_store_valid)
+            || (has_moved && recent_series.may_have_absence())
+        {
+            let repair_millis = 1000 * store.find_repair_time(spec.id).await?.unwrap_or(0);
+            let mut stored_periods = Vec::new();
+            if recent_series.is_store_valid {
+                let listed_periods = store.list_time_windows(self.node).await?;
+                stored_periods = recent_series.select_stored_periods(&listed_periods);
+            }
+            stored_periods.retain(|period| period.start >= repair_millis);
+            recent_series.discard_windows_before(repair_millis);
+            answer = search(stored_periods, &recent_series).await?;
         }
         if !answer.is_exact {
             let catalog = self.catalog.get_catalog();

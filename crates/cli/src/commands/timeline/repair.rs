@@ -305,6 +305,8 @@ impl Repairer {
             term: self.compute_new_term()?,
             lsn: end_lsn,
         };
+        (self.store.record_repair(spec.id).await)
+            .context("cannot invalidate the timeline's commit times in the object store")?;
         // Even without a byte to resume after, a writer may still hold a term that the disks have lost.
         let needs_new_term =
             end_lsn > log.end_lsn || (log.may_skip_stored_bytes && end_lsn == spec.start_lsn);

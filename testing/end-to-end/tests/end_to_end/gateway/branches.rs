@@ -265,8 +265,11 @@ async fn time_before_a_branchs_creation_is_looked_up_in_its_parent() {
     let fork_lsn = append_text(&client, parent, "later").await;
     let child = build_request(parent, ForkPoint::End);
     client.create_branch(child).await.unwrap();
-    let answer = client.find_lsn(child.timeline, SystemTime::now()).await;
-    assert_eq!(answer.unwrap().lsn, fork_lsn);
+    wait_until("the branch's LSN for the present is its fork", async || {
+        let answer = client.find_lsn(child.timeline, SystemTime::now()).await;
+        answer.unwrap().lsn == fork_lsn
+    })
+    .await;
     let grandchild = build_request(child.timeline, ForkPoint::Time(time));
     let expected_lsn = Lsn(content.len() as u64);
     match client.create_branch(grandchild).await {

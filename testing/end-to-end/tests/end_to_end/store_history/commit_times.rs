@@ -294,7 +294,7 @@ async fn preview_counts_the_log_that_the_expiry_of_a_branch_releases() {
 }
 
 #[tokio::test]
-async fn known_issue_former_members_keep_commit_times_from_before_a_repair() {
+async fn former_members_use_no_commit_time_from_before_a_repair() {
     let (mut cluster, client, _service) = start_on_service(6).await;
     let timeline = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES)
         .await
@@ -312,7 +312,7 @@ async fn known_issue_former_members_keep_commit_times_from_before_a_repair() {
     run_node_command(&cluster, "activate", &first_members).await;
     run_node_command(&cluster, "drain", &get_members(&client, timeline).await).await;
     // No byte of the present log was committed by then.
-    assert_eq!(client.find_lsn(timeline, time).await.unwrap().lsn, lost_lsn);
+    assert_eq!(client.find_lsn(timeline, time).await.unwrap().lsn, Lsn(0));
 }
 
 #[tokio::test]
@@ -389,12 +389,12 @@ async fn preview_through_lagging_replica() -> Option<u64> {
 }
 
 #[tokio::test]
-async fn known_issue_branch_answers_early_by_the_subsecond_lag_of_its_creators_clock() {
+async fn subsecond_lag_of_a_creators_clock_adds_no_later_byte_to_an_answer() {
     let (_cluster, client, _) = start_log_nodes(&[]).await;
     let log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
-    let writer = client.open_writer(log.timeline).await.unwrap();
-    // It shows only if the replicas date the append within 0.9 s.
-    wait_until("an exact answer has later bytes", async || {
+    let (writer, mut earlier_lsn) = (client.open_writer(log.timeline).await.unwrap(), Lsn(0));
+    // Only replicas that date the append within 0.9 s seem to confirm that clock.
+    for _ in 0..3 {
         let time = SystemTime::now();
         tokio::time::sleep(Duration::from_millis(10)).await;
         let lsn = writer.append(vec![1; 1000]).await.unwrap();
@@ -404,8 +404,8 @@ async fn known_issue_branch_answers_early_by_the_subsecond_lag_of_its_creators_c
             .as_millis();
         let child = create_child_with_clock(&client, log.timeline, unix_millis as u64).await;
         take_quiet_time().await;
-        let is_exact = true;
-        client.find_lsn(child, time).await.unwrap() == TimeLsn { lsn, is_exact }
-    })
-    .await;
+        let answer = client.find_lsn(child, time).await.unwrap();
+        assert!(answer.lsn <= earlier_lsn, "{answer:?}");
+        earlier_lsn = lsn;
+    }
 }
