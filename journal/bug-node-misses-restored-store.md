@@ -20,15 +20,29 @@ its start. The scrubber also asks for a check when it misses a segment.
 
 **Test.** `restored_store_that_receives_the_last_batch_late_suspends_every_node`. Without the fix, it gives the same log. A later run of the original test had a late batch by itself.
 
-## The new test failed once (the remainder is open)
+## The new test failed once
 
 In a full run, node 2 again was never suspended, and the others only for their own objects. So the last two batches both existed. The directory was gone, and this is again an inference: the test copied one batch,
 and a report of its deletion arrived late as a second. That is the remainder above, which the test did not mean to cover.
 
-**The test's set-up changed:** it waits until the deletion is settled before it copies the batch. Its assertions are the same. The remainder has `known_issue_two_late_batches_hide_the_gap_of_a_restored_chain`.
+**The test's set-up changed:** it waits until the deletion is settled before it copies the batch. Its assertions are the same.
 
-| Fix that was considered, and not built | Objection |
+| Fix of the remainder | Objection |
 |---|---|
 | Check the last eight batches | A recovered backup can lack batches below its snapshot, so a sound store would be refused |
 | Also check the position of the previous check | It is forgotten at a restart, where the node must refuse too |
-| List the batches from the latest snapshot on, and confirm a gap with a GET | None. It is the next thing to try |
+| List the batches from the latest snapshot on, and confirm a gap with a GET | None. It is built |
+
+## The remainder is fixed
+
+A node's check at its start and once a minute lists the batches from the snapshot that the hint names, and confirms each unlisted one with GETs. Before it reports a gap, it
+looks for a later snapshot, because the hint can be old. A directory store reads each of those batches instead, 256 at most while snapshots succeed.
+
+At ten versions a second, the next snapshot would have covered the gap within 26 s, before most nodes had looked. So a snapshot's author makes the same check.
+
+**Cost.** Nothing for a commit. A GET and a listing for each node and minute, which is 2.3 listings a second for 135 nodes, and for each snapshot. The check every 10 s still reads only the last two
+batches, so commits can extend a chain with a gap for up to a minute. The recovery joins them. The loss of one batch above the latest snapshot now suspends the nodes too, until a recovery.
+Before, the next snapshot healed it, and a process that loaded the catalog meanwhile got an old version.
+
+**Tests.** `gap_below_any_number_of_late_batches_is_found`, `gap_below_a_snapshot_is_accepted_with_or_without_its_hint`, `no_snapshot_hides_a_gap_until_a_recovery_has_closed_it`,
+`store_with_a_gap_below_its_last_batches_is_refused_until_it_is_recovered`.

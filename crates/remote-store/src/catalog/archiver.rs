@@ -70,6 +70,10 @@ impl CatalogFollower {
         if *version >= head.get_version() {
             return Ok(());
         }
+        // A snapshot above a gap would hide it from the nodes' checks.
+        self.store
+            .check_chain_continuity(head.get_position())
+            .await?;
         self.store.write_snapshot(&head).await?;
         *version = head.get_version();
         drop(version);

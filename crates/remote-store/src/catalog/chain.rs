@@ -26,7 +26,7 @@ pub(super) const MAX_PARALLEL_READS: u64 = 64;
 /// A larger batch is slow for its size. It is neither hedged nor read beside many others.
 const MAX_SMALL_BATCH_BYTES: u64 = 256 << 10;
 /// One page of a listing, which covers the batches of several snapshots.
-const MAX_LISTED_COUNT: usize = 1000;
+pub(super) const MAX_LISTED_COUNT: usize = 1000;
 /// The pauses between attempts to learn the outcome of a create whose request failed.
 pub(super) const CREATE_RETRY_DELAYS_MS: [u64; 4] = [50, 200, 800, 2000];
 /// The pause between the two reads that establish the end of the chain.
@@ -492,7 +492,7 @@ impl RemoteStore {
     /// Returns keys that override a 404, or `None` if the listing has failed. It starts after every
     /// deleted batch, so it stays cheap on a versioned bucket. A directory is not listed, because that
     /// would visit every batch.
-    async fn list_batches_after(
+    pub(super) async fn list_batches_after(
         &self,
         version: CatalogVersion,
     ) -> Result<Option<Vec<String>>, StoreError> {

@@ -21,6 +21,7 @@ cfg_if::cfg_if! {
         mod cache_file;
         mod chain;
         mod committer;
+        mod continuity;
         mod deletion_log;
         mod driver;
         mod follower;

@@ -22,7 +22,7 @@ use crate::blocking::run_blocking;
 use crate::envelope::Envelope;
 use crate::keys::{SNAPSHOTS_PREFIX, format_snapshot_key, parse_version};
 use crate::retry::retry_corrupt_read;
-use crate::{RemoteStore, StoreError};
+use crate::{RemoteStore, StoreError, StoredObject};
 
 /// Holds the version of a recent snapshot. Superseded snapshots are deleted, so on a versioned
 /// bucket their listing becomes slower without bound.
@@ -90,7 +90,17 @@ impl RemoteStore {
             }
         }
         let objects = ignore_transient_error(self.list_objects(SNAPSHOTS_PREFIX).await)?;
-        for object in objects.into_iter().flatten().rev() {
+        self.load_last_snapshot(objects.unwrap_or_default(), scope)
+            .await
+    }
+
+    /// Returns the last of the snapshots `objects` that is intact.
+    pub(super) async fn load_last_snapshot(
+        &self,
+        objects: Vec<StoredObject>,
+        scope: CatalogScope,
+    ) -> Result<Option<Catalog>, StoreError> {
+        for object in objects.into_iter().rev() {
             // A backup can have a snapshot beyond its batches, whose versions a recovery has used again.
             if let Some(catalog) = skip_damage(self.load_snapshot(&object.key, scope).await)?
                 && self.find_catalog_position(catalog.get_position()).await? != Some(false)

@@ -75,6 +75,8 @@ pub struct StoreGuard {
     expected_segment: Option<SegmentId>,
     /// Set while the last check has passed.
     checked_position: Option<CatalogPosition>,
+    /// When the chain was last found to have no gap.
+    continuity_check_time: Option<Instant>,
 }
 
 impl StoreGuard {
@@ -101,6 +103,7 @@ impl StoreGuard {
             pending_counter: None,
             skipped_counter_count: 0,
             checked_position: None,
+            continuity_check_time: None,
         }
     }
 
@@ -399,10 +402,20 @@ impl StoreGuard {
         let last_counter =
             verified_counter.unwrap_or_else(|| rand::random_range(0..COUNTER_SLOT_COUNT));
         let position = self.verifier.catalog.get_catalog().get_position();
-        // Only these two checks write nothing to a store that fails them.
-        let (position_result, identity_result) =
-            tokio::join!(store.check_chain_end(position), store.establish_identity());
+        // It lists the store, and a failing check is repeated many times a second.
+        let check_continuity = (self.continuity_check_time)
+            .is_none_or(|time| time.elapsed() >= POLL_INTERVAL)
+            .then(|| store.check_chain_continuity(position));
+        // Only these checks write nothing to a store that fails them.
+        let (position_result, identity_result, continuity_result) = tokio::join!(
+            store.check_chain_end(position),
+            store.establish_identity(),
+            OptionFuture::from(check_continuity)
+        );
         position_result.and(identity_result)?;
+        if continuity_result.transpose()?.is_some() {
+            self.continuity_check_time = Some(Instant::now());
+        }
         let check_last = verified_counter.map(|counter| store.check_counter(node, counter));
         let (last_result, next_result) = tokio::join!(
             OptionFuture::from(check_last),

@@ -440,6 +440,38 @@ async fn restored_store_that_receives_the_last_batch_late_suspends_every_node() 
     restore_and_recover_store(true).await;
 }
 
+#[tokio::test]
+async fn store_with_a_gap_below_its_last_batches_is_refused_until_it_is_recovered() {
+    let (mut cluster, client, store) = start_cluster().await;
+    let mut log = Log::create(&client).await;
+    let missing_version = client.get_catalog_client().get_catalog().get_version();
+    for _ in 0..2 {
+        Log::create(&client).await;
+    }
+    let version = client.get_catalog_client().get_catalog().get_version();
+    drop(client);
+    for name in LOG_NODES {
+        let settings =
+            walbroker_client::ClientSettings::from_nodes([cluster.get_node(name).address]);
+        wait_until("the node has applied the last batches", async || {
+            let client = Client::connect(&settings).await;
+            client.is_ok_and(|it| it.get_catalog_client().get_catalog().get_version() >= version)
+        })
+        .await;
+    }
+    cluster.stop_nodes().await.unwrap();
+    std::fs::remove_file(store.join(format_batch_key(missing_version))).unwrap();
+    expect_exits(&mut cluster, &LOG_NODES, RESTORED_STORE_MESSAGE).await;
+
+    for name in LOG_NODES {
+        recover_store(&cluster, name).await;
+    }
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    log.extend_to(&client, 1).await;
+    log.wait_for_segments(&client, true).await;
+}
+
 /// With `has_late_batch`, the PUT of the catalog's last batch takes effect in the restored store.
 async fn restore_and_recover_store(has_late_batch: bool) {
     let (mut cluster, client, store) = start_cluster().await;
@@ -467,7 +499,7 @@ async fn restore_and_recover_store(has_late_batch: bool) {
     retained.wait_for_segments(&client, false).await;
 
     if has_late_batch {
-        // A report of the deletion that is in flight would be a second late batch, which is a known issue.
+        // A report of the deletion that is in flight would be a second late batch.
         wait_until("the deletion is settled", async || {
             let catalog = administrator.refresh_catalog().await.unwrap();
             catalog.iter_unsettled_deletions().next().is_none()

@@ -4,10 +4,11 @@ use std::time::{Duration, Instant};
 
 use walbroker_catalog::chain::{LinkMessage, LinkPeer, StoredBatch};
 use walbroker_catalog::{CatalogError, Change, DeletedEnd, MAX_TOMBSTONE_COUNT};
-use walbroker_core::{NodeId, SegmentIndex, TimelineId};
+use walbroker_core::{CatalogVersion, NodeId, SegmentIndex, TimelineId};
 use walbroker_harness::faults::disk::snapshot_directory;
 use walbroker_harness::polling::wait_with_timeout;
-use walbroker_remote_store::keys::format_segment_key;
+use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
+use walbroker_remote_store::keys::{format_batch_key, format_segment_key};
 use walbroker_remote_store::{
     CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, decode_batch,
     encode_batch, read_cached_catalog,
@@ -390,18 +391,69 @@ async fn known_issue_recovery_writes_a_batch_for_each_version_that_its_backup_la
     assert!(count_batches() >= previous_count + 40);
 }
 
+/// Commits to the chain of `administrator` until it has `version`.
+async fn extend_chain(administrator: &CatalogClient, version: u64) {
+    while administrator.get_catalog().get_version().0 < version {
+        administrator.advance_generation(NodeId(1)).await.unwrap();
+    }
+}
+
 #[tokio::test]
-async fn known_issue_two_late_batches_hide_the_gap_of_a_restored_chain() {
+async fn gap_below_any_number_of_late_batches_is_found() {
     let fixture = Fixture::new();
     let store = fixture.open_store("test");
     let administrator = create_cluster(&store).await;
-    for id in 0..2 {
-        churn_timelines(&administrator, id..id + 1).await;
-    }
+    extend_chain(&administrator, 20).await;
     let position = administrator.get_catalog().get_position();
-    for (distance, is_accepted) in [(2, true), (1, false)] {
-        let key = format!("catalog/batches/{:020}", position.version.0 - distance);
-        assert!(fixture.service.remove_object(&key));
-        assert_eq!(store.check_chain_end(position).await.is_ok(), is_accepted);
+    fixture.service.add_fault(FaultRule {
+        methods: vec![RequestMethod::List],
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    store.check_chain_continuity(position).await.unwrap();
+    fixture.service.clear_faults();
+    let store = fixture.open_store("listing");
+    store.check_chain_continuity(position).await.unwrap();
+    for version in [18, 9, 2].map(CatalogVersion) {
+        assert!(fixture.service.remove_object(&format_batch_key(version)));
+        let result = store.check_chain_continuity(position).await;
+        assert!(
+            matches!(result, Err(StoreError::WrongStore { version: found, .. }) if found == version),
+            "{result:?}"
+        );
     }
+}
+
+#[tokio::test]
+async fn gap_below_a_snapshot_is_accepted_with_or_without_its_hint() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let administrator = create_cluster(&store).await;
+    extend_chain(&administrator, 10).await;
+    (store.write_snapshot(&administrator.get_catalog()).await).unwrap();
+    extend_chain(&administrator, 20).await;
+    let position = administrator.get_catalog().get_position();
+    let [covered_key, later_key] = [10, 11].map(|it| format_batch_key(CatalogVersion(it)));
+    for key in [&covered_key, "catalog/latest-snapshot"] {
+        assert!(fixture.service.remove_object(key));
+        store.check_chain_continuity(position).await.unwrap();
+    }
+    assert!(fixture.service.remove_object(&later_key));
+    let result = store.check_chain_continuity(position).await;
+    assert!(result.is_err_and(|error| error.is_wrong_store()));
+}
+
+#[tokio::test]
+async fn no_snapshot_hides_a_gap_until_a_recovery_has_closed_it() {
+    let fixture = Fixture::new();
+    let store = fixture.open_store("test");
+    let administrator = create_cluster(&store).await;
+    extend_chain(&administrator, 20).await;
+    assert!((fixture.service).remove_object(&format_batch_key(CatalogVersion(18))));
+    extend_chain(&administrator, 260).await;
+    let known = administrator.get_catalog();
+    let result = store.check_chain_continuity(known.get_position()).await;
+    assert!(result.is_err_and(|error| error.is_wrong_store()));
+    let recovery_store = fixture.open_store("recovery");
+    let recovered = recovery_store.recover_catalog(&known).await.unwrap();
+    (store.check_chain_continuity(recovered.get_position()).await).unwrap();
 }
