@@ -14,3 +14,5 @@
 - **Cost.** Version 2 of a layer's object. Only such a recovery and the following expiries write it, where 0.6.0 had no snapshot, and 0.6.0 refuses it.
 - **Tests.** `backup_in_key_order_loses_only_the_past_pages_below_its_checkpoint`, `backup_in_key_order_keeps_the_pages_of_a_branch_that_expires_during_it`,
   `known_issue_backup_in_key_order_loses_the_pages_of_a_branch_that_expires_with_its_parent`.
+- **Prevention was considered again, and not built.** The disks have trimmed those bytes too, so only the store could keep them. A delay between an expiry and its sweep covers only backups shorter than itself, and delays every
+  promised deletion. A copy of the branch's first snapshot under `segments/` can be passed by the backup just like the original, because timelines sort by random ids.

@@ -35,3 +35,21 @@ end of the chain, and an offline client refuses to extend such a chain. The firs
   The merge still shows the revert on those routes, so both known-issue tests stay, with the narrower trigger.
 - **Tests.** `restored_backup_refuses_offline_changes_until_the_nodes_have_committed`, `adopted_backup_is_recovering_until_the_next_ordinary_commit`,
   `changes_of_the_previous_release_survive_on_an_adopted_backup`.
+
+## A disk now finds the fork
+
+The store cannot show where its backup ended, but a disk can, if it knows the ids of its history. A log node now records the last 262,144 in a ring file. The recovery searches for the first version
+at which the chain has another batch. Every commit from there to the first merge was made on the restored bucket, so the entries that it has set keep their values, policies and limits included.
+The first merge also takes the disk's other settings if the restored chain is the longer one, where it dropped them before. The recovery names each policy and limit that differs.
+
+| Option | Verdict |
+|---|---|
+| Refuse a chain with commits beyond the fork | It needs the same record, and leaves the operator no way to the lost log |
+| Compare the batches' modification times with the cache's | An ordinary copy dates every batch at the restore |
+| Keep the longer retention in a conflict | It reverts a lost policy in the documented procedure |
+| Treat the disk as late, as after a missed recovery | Its batch then counts as a later commit, so a node that was down for long would outrank a current one |
+
+- **Cost.** One unsynced write of 32 bytes for each version on each log node, and a file of up to 8 MiB. The documented procedure now names the policies and limits that changed after the backup, although their result is right.
+- **What remains.** Without ids back to the backup, the two runs of the first section still leave equal disks and stores. That is a backup from before the upgrade or over 262,144 versions old, or a disk that has since continued from a
+  snapshot or lost its last unsynced records. One such disk can revert the change, and names it. Both known-issue tests show the merge without ids.
+- **Tests.** `changes_on_a_rolled_back_store_and_other_lost_changes_survive_whichever_chain_is_longer`, `only_the_unbroken_ancestors_of_a_position_count`.

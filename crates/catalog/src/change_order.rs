@@ -10,15 +10,19 @@ use std::fmt;
 use imbl::OrdMap;
 use walbroker_core::{CatalogVersion, NodeId, ShardId, TimelineId};
 
-use super::tables::Tables;
-use super::{Batch, Catalog, NodeSpec, NodeState, ShardSpec, TimelineSpec};
+use super::tables::{Tables, list_changed_keys};
+use super::{
+    Batch, Catalog, LimitScope, NodeSpec, NodeState, RetentionScope, ShardSpec, TimelineSpec,
+};
 
-/// A value that has a change version.
+/// A value that a recovery takes from one of two catalogs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CatalogEntry {
     Consumer(TimelineId),
     NodeState(NodeId),
     ShardOwner(ShardId),
+    Policy(RetentionScope),
+    Limit(LimitScope),
 }
 
 impl fmt::Display for CatalogEntry {
@@ -27,6 +31,8 @@ impl fmt::Display for CatalogEntry {
             Self::Consumer(timeline) => write!(formatter, "the consumer of timeline {timeline}"),
             Self::NodeState(node) => write!(formatter, "the state of node {node}"),
             Self::ShardOwner(shard) => write!(formatter, "the owner of shard {shard}"),
+            Self::Policy(scope) => write!(formatter, "the retention policy of {scope}"),
+            Self::Limit(scope) => write!(formatter, "the limit `{scope}`"),
         }
     }
 }
@@ -105,6 +111,23 @@ impl Catalog {
         (consumers.map(|spec| CatalogEntry::Consumer(spec.id)))
             .chain(nodes.map(|spec| CatalogEntry::NodeState(spec.id)))
             .chain(shards.map(|spec| CatalogEntry::ShardOwner(spec.id)))
+            .collect()
+    }
+
+    /// Returns the policies and limits that differ in `known`. They have no change version.
+    pub fn list_differing_settings(&self, known: &Self) -> Vec<CatalogEntry> {
+        let (tables, other) = (&self.tables, &known.tables);
+        let cluster =
+            (tables.cluster_policy != other.cluster_policy).then_some(RetentionScope::Cluster);
+        let tenants = list_changed_keys(&tables.tenant_policies, &other.tenant_policies);
+        let mut timelines = list_changed_keys(&tables.timeline_policies, &other.timeline_policies);
+        timelines.retain(|&id| self.get_timeline(id).and(known.get_timeline(id)).is_some());
+        let policies = (cluster.into_iter())
+            .chain(tenants.into_iter().map(RetentionScope::Tenant))
+            .chain(timelines.into_iter().map(RetentionScope::Timeline));
+        let limits = self.list_limit_changes(known).into_iter();
+        (policies.map(CatalogEntry::Policy))
+            .chain(limits.map(|(scope, _)| CatalogEntry::Limit(scope)))
             .collect()
     }
 

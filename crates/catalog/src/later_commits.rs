@@ -2,7 +2,8 @@
 //!
 //! Policies, limits and databases have no change version, and the versions of two forks order nothing.
 //! But a commit on the restored chain is later than a disk if it follows a recovery that the disk has missed,
-//! or if it has a higher version, as a batch of the lost history to which the chain was joined.
+//! or if it has a higher version, as a batch of the lost history to which the chain was joined. So is a commit
+//! between the version at which the chain has left the disk's history and the next recovery.
 
 use walbroker_core::CatalogVersion;
 
@@ -16,6 +17,8 @@ pub struct LaterCommits {
     last_commit_version: CatalogVersion,
     /// The recovery version and the content version of the last recovery that has added a lost history.
     last_merge: Option<(CatalogVersion, CatalogVersion)>,
+    /// The version before the chain's first commit beyond the disk's history, if no merge precedes that.
+    fork_version: Option<CatalogVersion>,
 }
 
 impl LaterCommits {
@@ -42,6 +45,23 @@ impl LaterCommits {
             self.entries.add_changes(&batch.tables, batch.version);
             self.last_commit_version = self.last_commit_version.max(batch.version);
         }
+    }
+
+    /// Adds the next of the batches beyond the disk's history. Returns false at the first merge, which
+    /// may have joined the chain to batches of that history.
+    pub fn add_forked_batch(&mut self, batch: &Batch) -> bool {
+        self.add_batch(batch);
+        if batch.content_version.is_none() {
+            self.fork_version.get_or_insert(batch.base_version);
+        }
+        batch.recovery_version.is_none()
+    }
+
+    /// Returns whether the chain has commits beyond the disk's history, and no lost history after them.
+    /// Its length then does not show how much of that history it has.
+    pub(super) fn has_unmerged_fork(&self) -> bool {
+        let merge_version = self.last_merge.map(|(version, _)| version);
+        self.fork_version.is_some() && merge_version <= self.fork_version
     }
 
     /// Stands in for a batch that the store no longer has, which may have set any entry.
@@ -71,7 +91,8 @@ impl LaterCommits {
     /// Returns `known` with the value that `restored` has for each entry of a later commit.
     pub(super) fn update_entries(&self, known: &Catalog, restored: &Catalog) -> Catalog {
         let merge_version = self.find_missed_merge(known).map(|(version, _)| version);
-        let base_version = known.version.min(merge_version.unwrap_or(known.version));
+        let versions = merge_version.into_iter().chain(self.fork_version);
+        let base_version = versions.fold(known.version, Ord::min);
         let (mut updated, mut changes) = (known.clone(), TableChanges::default());
         (restored.tables).list_entries(&self.entries, base_version, &mut changes);
         // A recovery keeps what either history has of these.

@@ -41,12 +41,16 @@ impl Catalog {
     pub fn plan_recovery_after(&self, known: &Self, commits: &LaterCommits) -> Batch {
         let merge = commits.find_missed_merge(known);
         let merged_version = merge.map_or(self.get_content_version(), |(_, version)| version);
-        let has_later_settings = known.get_content_version() >= merged_version;
-        let is_later = has_later_settings && merge.is_none();
+        let is_longer = known.get_content_version() >= merged_version;
+        let has_later_settings = is_longer || commits.has_unmerged_fork();
+        let is_later = is_longer && merge.is_none();
         let known = &commits.update_entries(known, self);
         let mut next = self.clone();
         next.version = self.version.next();
-        let content_version = self.get_content_version().max(known.get_content_version());
+        let content_version = match commits.has_unmerged_fork() {
+            true => known.get_content_version(),
+            false => self.get_content_version().max(known.get_content_version()),
+        };
         next.last_recovery = merge.is_none().then_some((next.version, content_version));
         next.recovery_version = next.version;
         next.format_level = self.format_level.max(known.format_level);

@@ -269,7 +269,7 @@ fn copy_entry<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, source: &OrdMap<
     apply_map_changes(map, &vec![(key, value)]);
 }
 
-fn list_changed_keys<K: Ord + Clone, V: Clone + PartialEq>(
+pub(super) fn list_changed_keys<K: Ord + Clone, V: Clone + PartialEq>(
     previous: &OrdMap<K, V>,
     current: &OrdMap<K, V>,
 ) -> Vec<K> {

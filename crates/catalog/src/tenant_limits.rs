@@ -19,7 +19,7 @@ pub struct TenantLimit {
 define_message!(TenantLimit { write_bytes_per_second = 1 });
 
 /// The tenants to which a limit applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LimitScope {
     /// Each tenant that has no limit of its own.

@@ -24,8 +24,8 @@ use walbroker_log_store::LogReader;
 use walbroker_remote_store::keys::format_segment_prefix;
 use walbroker_remote_store::{
     CreateOutcome, DetachedFile, DetachedFiles, HistoryFile, RemoteStore, StoreError, StoredLog,
-    StoredObject, TailExtents, read_cached_catalog, request_full_sweep, retry_transient,
-    write_cached_catalog, write_incomplete_timelines,
+    StoredObject, TailExtents, read_cached_ancestors, read_cached_catalog, request_full_sweep,
+    retry_transient, write_cached_catalog, write_incomplete_timelines,
 };
 
 use crate::LogNodeSettings;
@@ -100,7 +100,9 @@ pub async fn recover_store(settings: &LogNodeSettings) -> anyhow::Result<StoreRe
         ))?;
     let store = RemoteStore::open_existing(&settings.store)?;
     retry_transient(|| store.adopt_in_place()).await?;
-    let catalog = retry_transient(|| store.recover_catalog(&known)).await?;
+    let ancestors = read_cached_ancestors(cache_directory.clone(), known.get_position()).await;
+    let catalog =
+        retry_transient(|| store.recover_catalog_with_ancestors(&known, &ancestors)).await?;
     // This disk may have added nothing, while the next one will.
     let catalog = retry_transient(|| store.mark_recovering(&catalog)).await?;
     let store_id = retry_transient(|| store.establish_identity()).await?;

@@ -130,6 +130,11 @@ pub enum StoreError {
         "nothing was changed, because the entry may have changed since the version that this request has read. Check it at catalog version {0}, and repeat the request"
     )]
     EntryChanged(CatalogVersion),
+    #[error(
+        "the running nodes have committed first in each of {0} attempts to add this disk's catalog. Pause catalog changes \
+         or stop the nodes, and repeat the recovery"
+    )]
+    ContendedRecovery(usize),
     /// A change may or may not be applied.
     #[error("the catalog is unavailable: {0}")]
     CatalogUnavailable(String),

@@ -87,7 +87,7 @@ cfg_if::cfg_if! {
         mod write_counter;
 
         pub use adoption::AdoptionSource;
-        pub use catalog::{CatalogFollower, initialize_cluster, read_cached_catalog, request_full_sweep, write_cached_catalog};
+        pub use catalog::{CatalogFollower, initialize_cluster, read_cached_ancestors, read_cached_catalog, request_full_sweep, write_cached_catalog};
         pub use connections::get_max_request_count;
         pub use detached_files::{DetachedFile, DetachedFiles, DetachedSegments};
         pub use digests::ObjectReference;

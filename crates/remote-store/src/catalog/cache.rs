@@ -13,6 +13,7 @@ use std::thread::JoinHandle;
 use walbroker_catalog::{Catalog, CatalogPosition, CatalogScope};
 use walbroker_core::{NodeId, TimelineId};
 
+use super::batch_ids::{BatchRecord, write_batch_records};
 use super::cache_file::{CacheSize, append_difference, read_cache, write_cache};
 use super::deletion_log::append_deletions;
 use crate::StoreError;
@@ -117,6 +118,13 @@ impl CatalogCache {
     pub(super) fn record_deletions(&self, timelines: &[TimelineId]) {
         if let Err(error) = append_deletions(&self.directory, timelines) {
             tracing::warn!(%error, "cannot record deleted timelines");
+        }
+    }
+
+    /// A failure costs only the order of a later recovery, which then names the entries in doubt.
+    pub(super) fn record_batches(&self, records: &[BatchRecord]) {
+        if let Err(error) = write_batch_records(&self.directory, records) {
+            tracing::warn!(%error, "cannot record the ids of catalog batches");
         }
     }
 

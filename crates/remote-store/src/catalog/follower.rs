@@ -18,6 +18,7 @@ use walbroker_core::{CatalogVersion, NodeId};
 use walbroker_retention_core::{Garbage, list_new_garbage};
 
 use super::archiver::Archiver;
+use super::batch_ids::BatchRecord;
 use super::cache::CatalogCache;
 use super::driver::{ChainDriver, Input, Reply, estimate_work};
 use super::remote::{CatalogCommitters, CatalogVersionSource};
@@ -55,6 +56,8 @@ pub struct CatalogFollower {
     pub(super) sweeps: Option<Arc<Mutex<SweepQueue>>>,
     /// The garbage of the head that `sweeps` lacks.
     new_garbage: Mutex<Vec<(Garbage, usize)>>,
+    /// The batches of the head that a log node's cache directory does not record yet.
+    new_batches: Mutex<Vec<BatchRecord>>,
     pub(super) cache_directory: Option<PathBuf>,
     pub(super) archive_copy_lock: Arc<tokio::sync::Mutex<()>>,
     /// Unset for a client.
@@ -114,6 +117,7 @@ impl CatalogFollower {
             cache: Mutex::new(cache),
             sweeps: sweeps.map(|queue| Arc::new(Mutex::new(queue))),
             new_garbage: Mutex::default(),
+            new_batches: Mutex::default(),
             cache_directory: directory,
             archive_copy_lock: Arc::default(),
             node: OnceLock::new(),
@@ -318,6 +322,7 @@ impl CatalogFollower {
             let has_uploaded = |timeline| self.store.get_pending_uploads().contains(timeline);
             let garbage = list_new_garbage(self.log_node, previous, batch, has_uploaded);
             self.new_garbage.lock().extend(garbage);
+            (self.new_batches.lock()).extend(self.log_node.map(|_| BatchRecord::from_batch(batch)));
         }
     }
 
@@ -343,6 +348,10 @@ impl CatalogFollower {
                 }
                 if !garbage.is_empty() {
                     sweeps.lock().add_garbage(garbage);
+                }
+                let batches = std::mem::take(&mut *follower.new_batches.lock());
+                if !batches.is_empty() {
+                    cache.record_batches(&batches);
                 }
                 cache.store_catalog(&head, &published)?;
             }

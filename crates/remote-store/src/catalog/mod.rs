@@ -17,6 +17,7 @@ cfg_if::cfg_if! {
         mod archive;
         mod archive_copy;
         mod archiver;
+        mod batch_ids;
         mod cache;
         mod cache_file;
         mod chain;
@@ -37,6 +38,7 @@ cfg_if::cfg_if! {
         pub(crate) use cache::replace_file;
         pub(crate) use sweep_queue::{SweepOutcome, SweepQueue};
         pub use sweep_queue::request_full_sweep;
+        pub use batch_ids::read_cached_ancestors;
         pub use chain::initialize_cluster;
         pub use follower::CatalogFollower;
         pub use recovery::{read_cached_catalog, write_cached_catalog};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use walbroker_catalog::{Catalog, CatalogPosition, CatalogScope, LaterCommits};
+use walbroker_catalog::{Batch, Catalog, CatalogPosition, CatalogScope, LaterCommits};
 use walbroker_core::CatalogVersion;
 
 use super::archive_copy::read_archived_timelines;
@@ -15,6 +15,9 @@ use super::format::encode_batch;
 use crate::blocking::run_blocking;
 use crate::keys::{BATCHES_PREFIX, SNAPSHOTS_PREFIX, format_batch_key, parse_version};
 use crate::{RemoteStore, StoreError};
+
+/// A recovery needs several store requests for a batch, so a busy fleet can win every version.
+const MAX_LOST_RACE_COUNT: usize = 64;
 
 /// Reads a node's catalog cache without a store, with a tombstone for each archived deletion
 /// that it has recorded. Returns `None` if it is absent or damaged. A log node of version 0.2.0 caches only
@@ -68,6 +71,16 @@ impl RemoteStore {
     /// catalog below the version that they have recorded. The call may be repeated, and may run on
     /// many nodes at once.
     pub async fn recover_catalog(&self, known: &Catalog) -> Result<Catalog, StoreError> {
+        self.recover_catalog_with_ancestors(known, &[]).await
+    }
+
+    /// Like [`Self::recover_catalog`], and keeps each change that the chain has committed since it left
+    /// `ancestors`, which are consecutive positions up to that of `known`.
+    pub async fn recover_catalog_with_ancestors(
+        &self,
+        known: &Catalog,
+        ancestors: &[CatalogPosition],
+    ) -> Result<Catalog, StoreError> {
         // Checks the cluster id before anything is written.
         let version = CatalogVersion(1);
         self.expect_position(CatalogPosition {
@@ -78,23 +91,32 @@ impl RemoteStore {
         let mut catalog = self.load_catalog(CatalogScope::All).await?;
         let mut is_history_lost = known.get_version() > catalog.get_version()
             || self.find_catalog_position(known.get_position()).await? != Some(true);
+        let is_ancestor = !is_history_lost;
         let known = &match is_history_lost {
             true => known.clone(),
             false => known.to_ancestor(&catalog),
         };
         let last_stored_version = self.find_last_stored_version(&catalog).await?;
         let mut commits = self.read_later_commits(&catalog, known).await?;
+        (self.read_forked_commits(&catalog, ancestors, &mut commits)).await?;
         let mut content_version = catalog.get_content_version();
         let (mut is_merged, mut reported_entries) = (false, BTreeSet::new());
+        let mut lost_race_count = 0;
         loop {
             let is_late = commits.is_disk_late(known);
+            // An earlier recovery marks the versions of this disk as lost, so only content needs a batch.
+            let is_marked = is_late && catalog.get_recovery_version() > known.get_version();
             let mut batch = if is_merged {
                 let mut padding = catalog.plan_batch([])?;
                 padding.content_version = (!is_late).then(|| catalog.get_content_version());
                 padding
             } else {
                 // A concurrent run may have added the other candidate since the last attempt.
-                for entry in catalog.list_unordered_entries(known) {
+                let mut entries = catalog.list_unordered_entries(known);
+                if !is_ancestor {
+                    entries.extend(catalog.list_differing_settings(known));
+                }
+                for entry in entries {
                     if reported_entries.insert(entry) {
                         // The command's log filter hides warnings, and their rate is limited.
                         tracing::error!(
@@ -111,7 +133,7 @@ impl RemoteStore {
             let is_complete = batch.is_empty()
                 && catalog.get_version() > known.get_version()
                 && catalog.get_version() >= last_stored_version
-                && (is_merged || !is_history_lost)
+                && (is_merged || is_marked || !is_history_lost)
                 && (is_late || catalog.get_content_version() >= known.get_content_version());
             if !is_complete {
                 is_history_lost |= !batch.is_empty();
@@ -144,6 +166,11 @@ impl RemoteStore {
                 is_merged = false;
                 self.read_batches_after(catalog.get_version()).await?
             };
+            let is_ordinary = |it: &Batch| it.recovery_version.or(it.content_version).is_none();
+            lost_race_count += usize::from(!is_merged && batches.iter().any(is_ordinary));
+            if lost_race_count == MAX_LOST_RACE_COUNT {
+                return Err(StoreError::ContendedRecovery(lost_race_count));
+            }
             batches.iter().for_each(|batch| commits.add_batch(batch));
             catalog = apply_batches(catalog, batches).await?;
             if !is_merged {
@@ -180,6 +207,33 @@ impl RemoteStore {
             true => batch_version.max(snapshot_version.next()),
             false => batch_version,
         })
+    }
+
+    /// Adds to `commits` the batches from the first of `ancestors` at which the chain has another one.
+    async fn read_forked_commits(
+        &self,
+        catalog: &Catalog,
+        ancestors: &[CatalogPosition],
+        commits: &mut LaterCommits,
+    ) -> Result<(), StoreError> {
+        let mut first_version = catalog.get_version().next();
+        let mut candidates =
+            &ancestors[..ancestors.partition_point(|it| it.version < first_version)];
+        while let (earlier, [position, later @ ..]) = candidates.split_at(candidates.len() / 2) {
+            // A backup can lack batches below its snapshot, which precede the fork.
+            match self.find_catalog_position(*position).await? {
+                Some(false) => (candidates, first_version) = (earlier, position.version),
+                Some(true) | None => candidates = later,
+            }
+        }
+        let mut batches = stream::iter(first_version.0..=catalog.get_version().0)
+            .map(|version| self.read_batch(format_batch_key(CatalogVersion(version))))
+            .buffered(MAX_PARALLEL_READS as usize);
+        // A batch that is deleted follows a recovery that the disk has missed.
+        while let Some(batch) = batches.try_next().await?.flatten()
+            && commits.add_forked_batch(&batch)
+        {}
+        Ok(())
     }
 
     /// Reads the chain backwards from `catalog`, for as long as its batches can be later than `known`.

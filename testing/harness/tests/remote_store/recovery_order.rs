@@ -9,7 +9,10 @@ use walbroker_catalog::{
     TenantLimit, TimelineRequest,
 };
 use walbroker_core::{CatalogVersion, NodeId, TenantId};
-use walbroker_remote_store::{CatalogClient, CatalogScope, RemoteStore, StoreSettings};
+use walbroker_harness::store_service::{FaultRule, RequestMethod, StoreFault};
+use walbroker_remote_store::{
+    CatalogClient, CatalogScope, RemoteStore, StoreError, StoreSettings, read_cached_ancestors,
+};
 
 use crate::fixture::{Fixture, create_cluster, open_client};
 
@@ -200,6 +203,131 @@ async fn late_disks_add_their_changes_and_revert_none_of_the_fleet() {
         }
         store.expect_values(&[lost_change]).await;
     }
+}
+
+#[tokio::test]
+async fn changes_on_a_rolled_back_store_and_other_lost_changes_survive_whichever_chain_is_longer() {
+    for (lost_count, restored_count, is_adopted) in
+        [(0, 0, false), (30, 0, false), (0, 30, false), (30, 0, true)]
+    {
+        let mut store = RestoredStore::create().await;
+        let cache = store.directory.with_file_name("cache");
+        let node = CatalogClient::open_for_log_node(store.open_store(), NodeId(1), cache.clone());
+        let node = node.await.unwrap();
+        let backup =
+            (store.commit_changes(&[build_policy(1, Some(60)), build_policy(2, Some(60))])).await;
+        let build_unrelated = |count| vec![Change::AdvanceGeneration(NodeId(3)); count];
+        let lost_change = build_policy(2, None);
+        let overwritten_changes = [
+            build_policy(2, Some(1)),
+            build_policy(1, Some(1)),
+            build_limit(7),
+            build_consumer(None),
+        ];
+        let lost_changes = [&build_unrelated(lost_count), &overwritten_changes[..]].concat();
+        let mut disks = Vec::new();
+        for changes in [lost_changes, vec![lost_change.clone()]] {
+            store.commit_changes(&changes).await;
+            let known = node.refresh_for_registration().await.unwrap();
+            disks.push((
+                read_cached_ancestors(cache.clone(), known.get_position()).await,
+                known,
+            ));
+        }
+        drop(node);
+        store.delete_batches(&backup, &disks[1].1);
+        if is_adopted {
+            store.adopt_backup().await;
+        }
+        // The lost history has changed these entries too, and not the last.
+        let later_changes = [
+            build_policy(1, None),
+            build_limit(8),
+            build_consumer(Some(5001)),
+            build_policy(3, None),
+        ];
+        (store.commit_as_fleet(&[&later_changes[..], &build_unrelated(restored_count)].concat()))
+            .await;
+        let names = store
+            .load_catalog()
+            .await
+            .list_differing_settings(&disks[1].1);
+        assert_eq!(
+            Vec::from_iter(names.iter().map(ToString::to_string)),
+            [1, 2, 3]
+                .map(|tenant| format!("the retention policy of tenant {tenant}"))
+                .into_iter()
+                .chain(["the limit `default`".to_owned()])
+                .collect::<Vec<_>>()
+        );
+        for index in [0, 1, 0] {
+            let (ancestors, known) = &disks[index];
+            let remote = store.open_store();
+            (remote
+                .recover_catalog_with_ancestors(known, ancestors)
+                .await)
+                .unwrap();
+            store.expect_values(&later_changes).await;
+        }
+        // A disk of version 0.6.0 records no ancestors, but this one is older.
+        store.recover_disk(&disks[0].1).await;
+        store
+            .expect_values(&[&later_changes[..], &[lost_change]].concat())
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn late_disk_without_a_change_of_its_own_needs_no_batch() {
+    let mut store = RestoredStore::create().await;
+    let backup = store.client.get_catalog();
+    let known = store.commit_changes(&[build_limit(7)]).await;
+    store.delete_batches(&backup, &known);
+    store.recover_disk(&known).await;
+    store.commit_as_fleet(&[build_limit(8)]).await;
+    let recovered = store.open_store().recover_catalog(&known).await.unwrap();
+    assert_eq!(
+        recovered.get_position(),
+        store.client.get_catalog().get_position()
+    );
+}
+
+#[tokio::test]
+async fn recovery_that_loses_every_version_to_the_fleet_fails_and_can_be_repeated() {
+    let fixture = Fixture::new();
+    let fleet = create_cluster(&fixture.open_store("fleet")).await;
+    let mut known = Catalog::clone(&fleet.get_catalog());
+    known
+        .apply_changes([build_limit(7), Change::AdvanceGeneration(NodeId(2))])
+        .unwrap();
+    // Each PUT of the recovery waits until the fleet has committed that version.
+    let build_stall = || FaultRule {
+        callers: vec!["recovery".to_owned()],
+        key_prefix: "catalog/batches/".to_owned(),
+        methods: vec![RequestMethod::Put],
+        ..FaultRule::new(StoreFault::Stall)
+    };
+    let mut stall = fixture.service.add_fault(build_stall());
+    let commit_continuously = async {
+        loop {
+            fleet.advance_generation(NodeId(1)).await.unwrap();
+            let next_stall = fixture.service.add_fault(build_stall());
+            fleet.advance_generation(NodeId(1)).await.unwrap();
+            fixture
+                .service
+                .remove_fault(std::mem::replace(&mut stall, next_stall));
+        }
+    };
+    let store = fixture.open_store("recovery");
+    tokio::select! {
+        result = store.recover_catalog(&known) => {
+            assert!(matches!(result, Err(StoreError::ContendedRecovery(_))), "{result:?}");
+        }
+        () = commit_continuously => {}
+    }
+    fixture.service.clear_faults();
+    let recovered = store.recover_catalog(&known).await.unwrap();
+    assert_eq!(recovered.get_node(NodeId(2)), known.get_node(NodeId(2)));
 }
 
 #[tokio::test]
