@@ -40,6 +40,8 @@ looks for a later snapshot, because the hint can be old. A directory store reads
 
 At ten versions a second, the next snapshot would have covered the gap within 26 s, before most nodes had looked. So a snapshot's author makes the same check.
 
+The new test then showed that the recovery marked each disk as damaged whose position was one of the late batches, unless the store also lacked its counter. It now recognizes every joined position.
+
 **Cost.** Nothing for a commit. A GET and a listing for each node and minute, which is 2.3 listings a second for 135 nodes, and for each snapshot. The check every 10 s still reads only the last two
 batches, so commits can extend a chain with a gap for up to a minute. The recovery joins them. The loss of one batch above the latest snapshot now suspends the nodes too, until a recovery.
 Before, the next snapshot healed it, and a process that loaded the catalog meanwhile got an old version.

@@ -9,7 +9,7 @@ use walbroker_core::CatalogVersion;
 
 use super::archive_copy::read_archived_timelines;
 use super::cache::CatalogCache;
-use super::chain::{MAX_PARALLEL_READS, apply_batches};
+use super::chain::{MAX_LISTED_COUNT, MAX_PARALLEL_READS, apply_batches};
 use super::deletion_log::read_deletions;
 use super::format::encode_batch;
 use crate::blocking::run_blocking;
@@ -179,11 +179,20 @@ impl RemoteStore {
         }
     }
 
-    /// Returns whether a recovery has written the batch at `position` with the id of a lost one, to
-    /// join the chain to that one's successor. The chain then lacks the history of `position`.
+    /// Returns whether a recovery has joined the chain to a run of late batches that includes `position`,
+    /// with the id of the lost batch before them. The chain then lacks the history of `position`.
     pub async fn is_position_joined(&self, position: CatalogPosition) -> Result<bool, StoreError> {
-        let batch = self.read_batch(format_batch_key(position.version)).await?;
-        Ok(batch.is_some_and(|batch| batch.recovery_version > Some(batch.version)))
+        // The nodes' checks find a gap within that many versions.
+        let versions = (1..=position.version.0).rev().take(MAX_LISTED_COUNT);
+        let mut batches = stream::iter(versions)
+            .map(|version| self.read_batch(format_batch_key(CatalogVersion(version))))
+            .buffered(MAX_PARALLEL_READS as usize / 8);
+        while let Some(batch) = batches.try_next().await?.flatten() {
+            if let Some(version) = batch.recovery_version {
+                return Ok(version > batch.version && version >= position.version);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the version that a recovery of `catalog` must reach, so that the chain includes every

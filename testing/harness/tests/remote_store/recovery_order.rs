@@ -137,7 +137,7 @@ async fn joined_batch_reverts_nothing_and_is_not_reverted() {
         let lost_changes = [build_policy(1, None), build_limit(7)];
         let known = store.commit_changes(&lost_changes).await;
         let joined_changes = [build_policy(2, None), build_policy(3, None)];
-        store.commit_changes(&joined_changes).await;
+        let joined = store.commit_changes(&joined_changes).await;
         store.delete_batches(&backup, &known);
         if is_adopted {
             store.adopt_backup().await;
@@ -149,7 +149,7 @@ async fn joined_batch_reverts_nothing_and_is_not_reverted() {
         store
             .expect_values(&[lost_changes, joined_changes].concat())
             .await;
-        for (disk, expected) in [(&backup, false), (&known, true)] {
+        for (disk, expected) in [(&backup, false), (&known, true), (&joined, true)] {
             let result = store
                 .open_store()
                 .is_position_joined(disk.get_position())
