@@ -158,14 +158,10 @@ impl ShardRecovery<'_> {
                 return Ok(Some(Base { lsn, snapshot }));
             }
         }
-        // The pages end at a gap, and the log below it is their only copy.
+        // The pages end at a gap, and the log below it is their only copy. That can be inherited or partial.
         let branch = self.catalog.get_branch(spec.id);
         let branch_base = branch.map(|branch| Base::from_log_start(branch.get_first_lsn()));
-        let Some(base) = base.or(branch_base) else {
-            return Ok(None);
-        };
-        let key = format_segment_key(spec.id, size.get_index(base.lsn.max(spec.start_lsn)));
-        Ok((!self.store.confirm_absence(&key).await?).then_some(base))
+        Ok(base.or(branch_base))
     }
 
     /// Returns the pages that the checkpoint of `spec` lacks, or `None` if the store cannot give them.

@@ -371,6 +371,37 @@ async fn backup_in_key_order_keeps_the_pages_of_a_branch_that_expires_during_it(
 }
 
 #[tokio::test]
+async fn recovery_lists_the_gap_and_keeps_the_inherited_pages_of_a_branch_without_its_first_segment()
+ {
+    let (mut cluster, client, store) = start_cluster("200ms").await;
+    let mut parent = Log::create(&client, SEGMENT_BYTES).await;
+    parent.append_updates(&client, 20).await;
+    wait_for_checkpoint(&client, &parent).await;
+    let mut branch = parent.create_branch(&client, parent.get_end_lsn()).await;
+    delete_timeline(&client, &parent).await;
+    let backup = copy_store(&mut cluster, &store, "backup").await;
+    branch.append_updates(&client, 30).await;
+    wait_for_checkpoint(&client, &branch).await;
+    expire_and_sweep(&client, &store, &branch, 5).await;
+    cluster.stop_nodes().await.unwrap();
+    // The documented order copies the catalog last.
+    restore_directory(&store.join("catalog"), &backup.join("catalog")).unwrap();
+    restore_directory(&backup, &store).unwrap();
+    let report = recover_twice(&cluster).await;
+    assert!(report.contains(&branch.id.to_string()), "{report}");
+
+    cluster.start_nodes().await.unwrap();
+    let client = cluster.connect_client().await;
+    assert_eq!(
+        client.get_archive_start_lsn(branch.id).await.unwrap(),
+        Lsn(0)
+    );
+    branch
+        .verify_past_pages(&client, parent.get_end_lsn())
+        .await;
+}
+
+#[tokio::test]
 async fn known_issue_backup_in_key_order_loses_the_pages_of_a_branch_that_expires_with_its_parent()
 {
     let (mut cluster, client, store) = start_cluster("200ms").await;
