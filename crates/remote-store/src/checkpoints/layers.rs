@@ -159,8 +159,8 @@ impl RemoteStore {
         }
     }
 
-    /// Returns the listed snapshots that `timeline` has written, the highest first.
-    pub(super) async fn list_snapshots(
+    /// Returns the listed layers that `timeline` has written.
+    pub async fn list_layers(
         &self,
         shard: ShardId,
         timeline: TimelineId,
@@ -168,8 +168,22 @@ impl RemoteStore {
         let prefix = format_history_prefix(shard, Some(timeline));
         let objects = self.list_objects(&prefix).await?;
         let entries = objects.iter().filter_map(|it| parse_layer_key(&it.key));
-        let entries = entries.filter(|(layer, sequence)| layer.is_snapshot() && sequence.is_none());
-        Ok(entries.map(|(layer, _)| layer).sorted().rev().collect())
+        let entries = entries.filter(|(_, sequence)| sequence.is_none());
+        Ok(entries.map(|(layer, _)| layer).collect())
+    }
+
+    /// Returns the listed snapshots that `timeline` has written, the highest first.
+    pub(super) async fn list_snapshots(
+        &self,
+        shard: ShardId,
+        timeline: TimelineId,
+    ) -> Result<Vec<Layer>, StoreError> {
+        let layers = self.list_layers(shard, timeline).await?.into_iter();
+        Ok(layers
+            .filter(|layer| layer.is_snapshot())
+            .sorted()
+            .rev()
+            .collect())
     }
 
     /// Reads and verifies every object of `layer`.

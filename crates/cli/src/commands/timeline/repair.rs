@@ -393,10 +393,14 @@ impl Repairer {
         .is_empty())
     }
 
+    /// Returns the end of the timeline's pages in the store. A layer of past pages can exceed the checkpoint.
     async fn find_checkpoint_lsn(&self, spec: &TimelineSpec) -> anyhow::Result<Lsn> {
         let ConsumerSpec::Shard(shard) = spec.consumer else {
             return Ok(spec.start_lsn);
         };
+        // One listing can omit keys.
+        let list_layers = || self.store.list_layers(shard, spec.id);
+        let layers = [list_layers().await?, list_layers().await?].concat();
         let mut checkpoints = self.checkpoints.lock().await;
         let view = match checkpoints.entry(shard) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -404,9 +408,10 @@ impl Repairer {
                 entry.insert(self.store.load_view(&ShardView::new(shard), 0).await?)
             }
         };
-        Ok(view
+        let checkpoint_lsn = view
             .find_position(spec.id)
-            .map_or(spec.start_lsn, |position| position.lsn))
+            .map_or(spec.start_lsn, |it| it.lsn);
+        Ok((layers.iter().map(|layer| layer.end_lsn)).fold(checkpoint_lsn, Lsn::max))
     }
 
     /// Returns the highest position of the timeline's consumers. The replicas

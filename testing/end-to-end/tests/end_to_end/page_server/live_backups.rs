@@ -11,6 +11,7 @@ use walbroker_client::{Client, PageReadError};
 use walbroker_core::{Lsn, NodeId, SegmentIndex};
 use walbroker_harness::faults::disk::{restore_directory, snapshot_directory};
 use walbroker_local_cluster::NodeName;
+use walbroker_page_core::PageHistory;
 use walbroker_remote_store::keys::format_segment_key;
 
 use super::fixture::FIRST_SERVER;
@@ -303,6 +304,40 @@ async fn past_page_is_read_while_an_upload_has_yet_to_store_its_checksums() {
     })
     .await;
     log.verify_past_pages(&client, to_lsn(1)).await;
+}
+
+#[tokio::test]
+async fn repair_is_refused_below_a_stored_layer_of_past_pages() {
+    let (mut cluster, client, store) = start_cluster("24h").await;
+    let mut log = Log::create(&client, 2 * PageHistory::LAYER_BYTES).await;
+    log.append_updates(&client, 8300).await;
+    let past_lsn = log.get_end_lsn();
+    log.append_updates(&client, 20).await;
+    log.verify_pages(&client).await;
+    log.verify_past_pages(&client, past_lsn).await;
+    let history = store.join(log.get_history_prefix(&client).await);
+    let layer_path = history.join(format!("0-{}", PageHistory::LAYER_BYTES));
+    wait_until("the layer is stored", async || layer_path.exists()).await;
+    for node in cluster.iter_nodes_mut() {
+        node.kill_process().unwrap();
+    }
+    // On a slow machine, the nodes may have archived the log meanwhile.
+    _ = std::fs::remove_dir_all(store.join("segments"));
+    _ = std::fs::remove_dir_all(store.join("tails"));
+    for node in LOG_NODES {
+        let node = cluster.get_node_mut(NodeName::LogNode(node));
+        node.wipe_disk().unwrap();
+        node.arguments.push("--replace-generation=1".into());
+    }
+    cluster.start_nodes().await.unwrap();
+    let arguments = ["timeline", "repair", &log.id.to_string(), "--end-lsn=0"];
+    wait_until("the repair is refused for the layer", async || {
+        let mut command = tokio::process::Command::from(cluster.build_command(&arguments));
+        let output = command.output().await.unwrap();
+        assert!(!output.status.success(), "the repair is accepted");
+        String::from_utf8_lossy(&output.stderr).contains("were uploaded or applied")
+    })
+    .await;
 }
 
 /// Expires `logs` up to `segment_count` segments after a backup has copied all but `segments/`, and recovers it.
