@@ -7,3 +7,5 @@
 - **Rejected.** The generations of the members alone fall with a move. The catalog's version reaches the sealed terms within four years at ten versions a second.
 - **Cost.** Terms after a repair exceed 2^32.
 - **Test.** `second_repair_repeats_no_term_although_openings_have_outrun_the_clock`.
+- **The command of 0.6.0** still sent the time alone, and so lowered the term of a timeline that the new one had repaired. A model tester found that. An empty disk cannot know of the earlier repair, so
+  nodes refuse every term below 2^32: `resumption_with_the_term_of_version_0_6_0_changes_nothing`.

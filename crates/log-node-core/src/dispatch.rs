@@ -567,6 +567,12 @@ fn dispatch_request(
             replica.send_state(context, session, ReplyBody::State)
         }
         (RequestBody::ResumeFromStore(start), SessionRole::Client { tenant: None }) => {
+            if start.term.find_repair_epoch() == Some(0) {
+                return Err(Refusal::Malformed(format!(
+                    "term {} may be below that of an earlier repair: upgrade the command `walbroker`",
+                    start.term
+                )));
+            }
             replica.resume_from_store(context, start);
             replica.sample_repair(context);
             replica.send_state(context, session, ReplyBody::State)

@@ -165,7 +165,7 @@ impl Simulation {
     pub fn resume_from_store(&mut self, timeline: TimelineId) {
         let lsn = self.get_archived_lsn(timeline);
         self.world.history.resumed_lsns.insert(timeline, lsn);
-        let term = walbroker_core::Term(1_800_000_000 + self.world.now.as_secs());
+        let term = walbroker_core::Term((1 << 32) + self.world.now.as_secs());
         let start = walbroker_core::TermStart { term, lsn };
         self.send_administrator_request(timeline, RequestBody::ResumeFromStore(start));
     }

@@ -9,6 +9,7 @@ mod group;
 mod lease;
 mod readmission;
 mod reconciliation;
+mod repair;
 mod retention;
 mod seal;
 

@@ -98,7 +98,7 @@ fn loss_of_every_disk_stops_each_timeline_until_its_own_repair() {
 fn resumption_of_an_empty_log_raises_the_term_of_every_replica() {
     let mut cluster = start_with_lost_disks(1);
     let start = TermStart {
-        term: Term(1000),
+        term: Term::from_repair_epoch(1),
         lsn: Lsn(0),
     };
     let session = cluster.open_client(NODES[1]);
@@ -120,7 +120,7 @@ fn interrupted_repair_verifies_no_replica_below_the_archived_end() {
         let mut cluster = start_with_lost_disks(1);
         cluster.run_millis(3000);
         let start = TermStart {
-            term: Term(1000),
+            term: Term::from_repair_epoch(1),
             lsn,
         };
         let session = cluster.open_client(NODES[1]);
@@ -176,4 +176,19 @@ fn joining_replica_accepts_no_empty_log_while_no_member_is_verified() {
         deliver_unverified_answers(&mut cluster, timeline);
     }
     assert!(!cluster.fetch_state(NODES[0], timeline).progress.is_verified);
+}
+
+#[test]
+fn resumption_with_the_term_of_version_0_6_0_changes_nothing() {
+    let mut cluster = start_with_lost_disks(1);
+    let (term, lsn) = (Term(1_800_000_000), Lsn(0));
+    let session = cluster.open_client(NODES[1]);
+    cluster.send_request(
+        session,
+        RequestBody::ResumeFromStore(TermStart { term, lsn }),
+    );
+    cluster.run_millis(3000);
+    for node in NODES {
+        assert!(!cluster.fetch_state(node, TIMELINE).progress.is_verified);
+    }
 }

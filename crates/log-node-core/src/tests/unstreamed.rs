@@ -46,7 +46,7 @@ fn resumed_log_is_announced_and_reported_until_the_page_server_has_applied_it() 
     assert!(!has_notice_within(&mut cluster, 5000));
 
     let start = TermStart {
-        term: Term(7),
+        term: Term::from_repair_epoch(1),
         lsn: END_LSN,
     };
     for node in NODES {

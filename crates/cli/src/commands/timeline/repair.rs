@@ -289,9 +289,8 @@ impl Repairer {
         let generations = catalog
             .iter_nodes()
             .map(|node| node.generation.get_disk_generation().0);
-        Ok(Term(
-            (generations.sum::<u64>() << 32) + UNIX_EPOCH.elapsed()?.as_secs(),
-        ))
+        let first_term = Term::from_repair_epoch(generations.sum());
+        Ok(Term(first_term.0 + UNIX_EPOCH.elapsed()?.as_secs()))
     }
 
     async fn resume_timeline(
