@@ -100,16 +100,19 @@ export class Client {
     const { path, requestSerialize, responseDeserialize } = METHODS.Subscribe;
     const attempts = { failureCount: 0, deadline: 0 };
     let lsn = startLsn;
+    /** @type {string | undefined} */
+    let repairEpoch;
     for (;;) {
       const channel = this.#channel;
-      /** @type {grpc.ClientReadableStream<{ data: Buffer, isSealed: boolean }> | undefined} */
+      /** @type {grpc.ClientReadableStream<{ data: Buffer, repairEpoch?: string }> | undefined} */
       let call;
       try {
         await connectChannel(channel);
-        const request = { timeline, startLsn: `${lsn}` };
+        const request = { timeline, startLsn: `${lsn}`, repairEpoch };
         call = channel.makeServerStreamRequest(path, requestSerialize, responseDeserialize, request);
-        for await (const { data } of call) {
+        for await (const { data, repairEpoch: responseEpoch } of call) {
           attempts.deadline = 0;
+          repairEpoch = responseEpoch;
           lsn += BigInt(data.length);
           if (data.length > 0) {
             attempts.failureCount = 0;

@@ -55,6 +55,10 @@ pub enum ClientError {
         end_lsn: Lsn,
         witnessed_lsn: Lsn,
     },
+    #[error(
+        "timeline {timeline} was repaired after this subscription had received its log up to LSN {lsn}, so some of those bytes may be replaced: subscribe again from the LSN at which the repair has resumed"
+    )]
+    Repaired { timeline: TimelineId, lsn: Lsn },
     #[error("timeline {0} is not open for writing")]
     NotOpen(TimelineId),
     /// Nothing was appended. A later commit frees space.

@@ -42,7 +42,8 @@ impl Service {
         let first_lsn = self.get_archive_start_lsn(&spec);
         check_lsn("start_lsn", start_lsn, first_lsn, Lsn(u64::MAX))?;
         let subscription = reader.subscribe(spec.id, start_lsn).await;
-        let subscription = subscription.map_err(convert_error)?;
+        let mut subscription = subscription.map_err(convert_error)?;
+        subscription.set_repair_epoch(request.repair_epoch);
         self.metrics.subscriptions.inc();
         let mut call = SubscribeCall {
             service: self.clone(),
@@ -54,6 +55,7 @@ impl Service {
         call.peek_item().now_or_never().transpose()?;
         let first_response = SubscribeResponse {
             lsn: start_lsn.0,
+            repair_epoch: request.repair_epoch,
             ..SubscribeResponse::default()
         };
         let later_responses = stream::try_unfold(Some(call), |call| async {
@@ -113,6 +115,7 @@ impl SubscribeCall {
             commit_lsn: commit_lsn.max(self.subscription.get_lsn()).0,
             data,
             is_sealed: false,
+            repair_epoch: self.subscription.get_repair_epoch(),
         })
     }
 

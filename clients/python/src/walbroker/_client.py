@@ -196,6 +196,8 @@ class Client:
         response_type = messages.SubscribeResponse
         for response in self._gateways.call_stream("Subscribe", request, response_type):
             request.start_lsn = response.lsn + len(response.data)
+            if response.HasField("repair_epoch"):
+                request.repair_epoch = response.repair_epoch
             if response.data:
                 yield Chunk(response.lsn, response.data)
 

@@ -25,6 +25,8 @@ pub enum FeedUpdate<Error = ReadError> {
     SealStarted,
     /// The timeline is deleted, or has had no quorum for the timeout.
     Failed(Error),
+    /// The log has this repair epoch. After an earlier one, the feed begins again at `start_lsn`.
+    EpochStarted { repair_epoch: u64, start_lsn: Lsn },
     /// The quorum is back.
     Recovered,
 }
@@ -37,6 +39,13 @@ impl FeedUpdate {
             Self::Evicted(lsn) => FeedUpdate::Evicted(lsn),
             Self::SealStarted => FeedUpdate::SealStarted,
             Self::Failed(error) => FeedUpdate::Failed(convert(error)),
+            Self::EpochStarted {
+                repair_epoch,
+                start_lsn,
+            } => FeedUpdate::EpochStarted {
+                repair_epoch,
+                start_lsn,
+            },
             Self::Recovered => FeedUpdate::Recovered,
         }
     }
@@ -50,6 +59,7 @@ pub struct Feed<Error = ReadError> {
     commit_lsn: Lsn,
     has_seal: bool,
     failure: Option<Error>,
+    repair_epoch: Option<u64>,
 }
 
 impl<Error> Feed<Error> {
@@ -60,12 +70,18 @@ impl<Error> Feed<Error> {
             commit_lsn: start_lsn,
             has_seal: false,
             failure: None,
+            repair_epoch: None,
         }
     }
 
     /// Returns an LSN below which every byte is committed.
     pub fn get_commit_lsn(&self) -> Lsn {
         self.commit_lsn
+    }
+
+    /// Returns the repair epoch of the log, once a replica has named one.
+    pub fn find_repair_epoch(&self) -> Option<u64> {
+        self.repair_epoch
     }
 
     /// Returns whether `update` can end the [`Step::Wait`] of a cursor.
@@ -83,6 +99,15 @@ impl<Error> Feed<Error> {
                     self.chunks.shrink_to_fit();
                 }
                 return false;
+            }
+            FeedUpdate::EpochStarted {
+                repair_epoch,
+                start_lsn,
+            } => {
+                if self.repair_epoch.replace(repair_epoch).is_some() {
+                    self.chunks.clear();
+                    self.commit_lsn = start_lsn;
+                }
             }
             FeedUpdate::SealStarted => self.has_seal = true,
             FeedUpdate::Failed(error) => self.failure = Some(error),

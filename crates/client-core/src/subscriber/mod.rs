@@ -50,7 +50,9 @@ impl SubscriberSettings {
 
 #[derive(Debug)]
 struct TimelineState {
-    members: [NodeId; 3],
+    spec: TimelineSpec,
+    /// The highest that a replica has named.
+    repair_epoch: Option<u64>,
     /// Each member's last refusal, unless it has sent data since.
     refusals: BTreeMap<NodeId, Refusal>,
     /// The consecutive checks without a quorum or a commit.
@@ -102,7 +104,8 @@ impl Subscriber {
     pub fn add_timeline(&mut self, spec: &TimelineSpec) {
         self.consumer.add_subscription(spec);
         let state = TimelineState {
-            members: spec.membership.members,
+            spec: *spec,
+            repair_epoch: None,
             refusals: BTreeMap::new(),
             failed_check_count: 0,
             has_seal: false,
@@ -125,7 +128,7 @@ impl Subscriber {
             };
             match catalog.require_timeline(timeline) {
                 Ok(spec) => {
-                    state.members = spec.membership.members;
+                    state.spec = spec;
                     self.consumer.update_membership(timeline, &spec.membership);
                 }
                 Err(error) => {
@@ -194,6 +197,21 @@ impl Subscriber {
         match body {
             ReplyBody::Data(message) => {
                 state.refusals.remove(&node);
+                if let Some(repair_epoch) = message.term.find_repair_epoch()
+                    && Some(repair_epoch) > state.repair_epoch
+                {
+                    // The streams may be beyond the end of the repaired log.
+                    if state.repair_epoch.replace(repair_epoch).is_some() {
+                        self.consumer.remove_timeline(timeline);
+                        self.consumer.add_subscription(&state.spec);
+                    }
+                    let start_lsn = state.spec.start_lsn;
+                    let update = FeedUpdate::EpochStarted {
+                        repair_epoch,
+                        start_lsn,
+                    };
+                    self.updates.push((timeline, update));
+                }
                 if message.term.is_sealed() && !std::mem::replace(&mut state.has_seal, true) {
                     self.updates.push((timeline, FeedUpdate::SealStarted));
                 }
@@ -242,7 +260,8 @@ impl Subscriber {
     fn check_quorums(&mut self) {
         for (&timeline, state) in &mut self.timelines {
             let is_usable = |node: &NodeId| self.consumer.is_member_usable(timeline, *node);
-            if state.has_seal || state.members.into_iter().filter(is_usable).count() >= 2 {
+            let members = state.spec.membership.members;
+            if state.has_seal || members.into_iter().filter(is_usable).count() >= 2 {
                 if state.reset_checks() {
                     self.updates.push((timeline, FeedUpdate::Recovered));
                 }
@@ -258,7 +277,7 @@ impl Subscriber {
                     let failure = refusal.map_or(ReplicaFailure::Silent, ReplicaFailure::Refused);
                     (node, failure)
                 };
-                let members = state.members.into_iter().filter(|node| !is_usable(node));
+                let members = members.into_iter().filter(|node| !is_usable(node));
                 let error = ReadError::Timeout(members.map(describe_member).collect());
                 self.updates.push((timeline, FeedUpdate::Failed(error)));
             }

@@ -156,6 +156,7 @@ impl GatewayClient {
         start_lsn: Option<Lsn>,
     ) -> BoxStream<'static, Result<(Lsn, Bytes), ClientError>> {
         let request = SubscribeRequest {
+            repair_epoch: None,
             timeline: timeline.to_string(),
             start_lsn: start_lsn.map(|lsn| lsn.0),
         };
@@ -164,7 +165,10 @@ impl GatewayClient {
             self.timeout,
             request,
             |mut stub, request| async move { stub.subscribe(request).await },
-            |request, chunk| request.start_lsn = Some(chunk.lsn + chunk.data.len() as u64),
+            |request, chunk| {
+                request.start_lsn = Some(chunk.lsn + chunk.data.len() as u64);
+                request.repair_epoch = chunk.repair_epoch;
+            },
         );
         responses
             .try_filter(|chunk| future::ready(!chunk.data.is_empty()))

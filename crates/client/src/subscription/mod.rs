@@ -40,6 +40,8 @@ pub struct Subscription {
     /// Whether the feed has changed since the start. Until then its failure is that of earlier
     /// subscriptions, and this one waits for the feed's next check of the quorum.
     has_feed_changed: bool,
+    /// That of the log from which the subscription has offered bytes.
+    repair_epoch: Option<u64>,
     /// The read in progress, which continues at the cursor.
     read: Option<BoxStream<'static, Result<Bytes, ClientError>>>,
 }
@@ -71,6 +73,7 @@ impl LogReader {
             feed: self.get_feeds().open_feed(timeline).await?,
             cursor: Cursor::new(start_lsn),
             has_feed_changed: false,
+            repair_epoch: None,
             read: None,
         })
     }
@@ -104,15 +107,35 @@ impl Subscription {
         self.feed.receiver.borrow().get_commit_lsn()
     }
 
+    /// Returns the repair epoch of the bytes so far, for [`Self::set_repair_epoch`].
+    pub fn get_repair_epoch(&self) -> Option<u64> {
+        self.repair_epoch
+    }
+
+    /// Continues an earlier subscription, so that a repair since then ends this one.
+    pub fn set_repair_epoch(&mut self, repair_epoch: Option<u64>) {
+        self.repair_epoch = repair_epoch;
+    }
+
+    /// Fails if the log has been repaired since the subscription's first byte.
+    fn check_repair_epoch(&self, feed_epoch: Option<u64>) -> Result<(), ClientError> {
+        if self.repair_epoch.is_some() && feed_epoch > self.repair_epoch {
+            let (timeline, lsn) = (self.timeline, self.get_lsn());
+            return Err(ClientError::Repaired { timeline, lsn });
+        }
+        Ok(())
+    }
+
     /// Waits for the next committed bytes, at most 1 MiB. Returns `None` after the last byte of a
     /// sealed timeline. Cancel-safe.
     ///
-    /// It fails if the timeline is deleted, or if the client's timeout passes without a quorum or
+    /// It fails if the timeline is deleted or repaired, or if the client's timeout passes without a quorum or
     /// without a replica that can read the next byte. A later call continues at the same LSN.
     pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
         loop {
             if let Some(read) = &mut self.read {
                 let result = read.try_next().await;
+                self.check_repair_epoch(self.feed.receiver.borrow().find_repair_epoch())?;
                 if let Ok(Some(data)) = &result {
                     self.cursor.advance_position(data.len());
                     return result;
@@ -142,11 +165,15 @@ impl Subscription {
             return Err(ClientError::Refused { timeline, refusal });
         }
         loop {
-            let step = {
+            let (step, feed_epoch) = {
                 let feed = self.feed.receiver.borrow_and_update();
                 self.has_feed_changed |= feed.has_changed();
-                self.cursor.select_step(&feed)
+                (self.cursor.select_step(&feed), feed.find_repair_epoch())
             };
+            self.check_repair_epoch(feed_epoch)?;
+            if let Step::Deliver(_) | Step::Read(_) = step {
+                self.repair_epoch = self.repair_epoch.or(feed_epoch);
+            }
             match step {
                 Step::Deliver(data) => return Ok(SubscriptionItem::Data(data)),
                 Step::Read(range) => return Ok(SubscriptionItem::Gap(range)),

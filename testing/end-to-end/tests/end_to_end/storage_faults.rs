@@ -3,6 +3,7 @@
 mod archival;
 mod manifest;
 mod removal;
+mod subscriptions;
 mod unreadable_bytes;
 
 use std::os::unix::fs::FileExt;

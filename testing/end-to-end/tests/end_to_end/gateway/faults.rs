@@ -237,6 +237,7 @@ async fn gateway_that_reaches_no_log_node_is_not_ready_and_ends_its_calls() {
     let request = walbroker_proto::v1::SubscribeRequest {
         timeline: timeline.clone(),
         start_lsn: Some(1),
+        repair_epoch: None,
     };
     let mut responses = stub.subscribe(request).await.unwrap().into_inner();
     responses.message().await.unwrap();

@@ -118,6 +118,7 @@ async fn subscription_waits_for_a_quorum_beside_a_stalled_one() {
         let request = SubscribeRequest {
             timeline: timeline.to_string(),
             start_lsn: Some(end_lsn.0),
+            repair_epoch: None,
         };
         if let Ok(mut responses) = stub.subscribe(request).await {
             responses.get_mut().message().await.unwrap();

@@ -113,6 +113,7 @@ impl Fixture {
         let request = SubscribeRequest {
             timeline: timeline.clone(),
             start_lsn: Some(0),
+            repair_epoch: None,
         };
         let mut subscription = subscriber.subscribe(request).await.unwrap().into_inner();
         subscription.message().await.unwrap().unwrap();

@@ -28,6 +28,7 @@ async fn subscribe(
     let request = SubscribeRequest {
         timeline,
         start_lsn,
+        repair_epoch: None,
     };
     let mut responses = stub.subscribe(request).await?.into_inner();
     let first_response = responses.message().await?.unwrap();
