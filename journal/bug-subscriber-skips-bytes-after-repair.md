@@ -14,4 +14,4 @@ it misses a repair if it has to subscribe again. A sealed term has no epoch, so 
 
 **Rejected.** Comparing the position with the start of the next term: a source that has missed an election delivers later bytes under the old term, and histories are pruned. Ending at the alarm: a subscriber can be cut off meanwhile.
 
-**Tests.** `repair_ends_direct_and_resumed_subscriptions_and_a_new_one_has_the_new_log`, `repair_at_a_surviving_log_starts_the_next_repair_epoch_once`.
+**Tests.** `repair_ends_direct_and_resumed_subscriptions_and_a_new_one_has_the_new_log`, `replica_keeps_committed_bytes_that_a_later_term_lacks`.

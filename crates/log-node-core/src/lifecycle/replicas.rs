@@ -277,6 +277,19 @@ impl Replica {
         );
     }
 
+    /// Makes the next election start a repair epoch above that of this log, if the log is lost.
+    pub(crate) fn promise_repair_epoch(&mut self, context: &mut Context) {
+        let elected_term = (self.acceptor.history.get_term()).max(self.acceptor.opened_term);
+        if self.alarm == Some(Alarm::LogLost)
+            && let Some(repair_epoch) = elected_term.find_repair_epoch()
+        {
+            let term = walbroker_core::Term::from_repair_epoch(repair_epoch + 1);
+            self.update_acceptor(context, |acceptor| {
+                acceptor.raise_promises(term, acceptor.writer_promise)
+            });
+        }
+    }
+
     /// Forgets that anything above `end_lsn` and this replica's own commits was observed.
     pub(crate) fn reset_observed_commit(&mut self, context: &mut Context, end_lsn: Lsn) {
         let has_alarm = self.alarm == Some(Alarm::LogLost);

@@ -39,4 +39,7 @@ fn replica_keeps_committed_bytes_that_a_later_term_lacks() {
     );
     cluster.send_request(sessions[0], RequestBody::ResetObservedCommit(Lsn(40)));
     assert_eq!(offer_shorter_log(&mut cluster), (Lsn(40), None));
+    // Subscribers learn of the repair from the next elected term.
+    let promise = cluster.fetch_state(NODES[0], TIMELINE).promise;
+    assert_eq!(promise.term, Term::from_repair_epoch(1));
 }
