@@ -55,6 +55,12 @@ fn corrupt_block(cluster: &TestCluster, content: &[u8]) {
 
 /// Inverts `byte_count` bytes near offset 200,000 of `content` on the disk of [`NODE`].
 fn corrupt_bytes(cluster: &TestCluster, content: &[u8], byte_count: usize) {
+    // A running node can move the bytes to a new file during a scan, which then misses them.
+    assert!((0..3).any(|_| corrupt_listed_files(cluster, content, byte_count) > 0));
+}
+
+/// Returns the number of files that had the bytes.
+fn corrupt_listed_files(cluster: &TestCluster, content: &[u8], byte_count: usize) -> usize {
     let name = NodeName::LogNode(NODE);
     let mut damaged_count = 0;
     for entry in std::fs::read_dir(&cluster.get_node(name).data_directory).unwrap() {
@@ -73,7 +79,7 @@ fn corrupt_bytes(cluster: &TestCluster, content: &[u8], byte_count: usize) {
             damaged_count += 1;
         }
     }
-    assert!(damaged_count > 0);
+    damaged_count
 }
 
 async fn wait_for_content(client: &Client, content: &[u8]) {
