@@ -186,9 +186,19 @@ async fn tenant_changes_no_acknowledged_byte_through_log_nodes_or_gateways() {
             );
         }
         let [first_stub, second_stub] = &mut stubs;
+        // The two gateways can interrupt each other's elections, which leaves the outcome unknown.
+        let append_until_decided = async |stub: &mut Stub, data: &'static str| {
+            let mut result = Err(tonic::Status::unavailable("the append was not sent"));
+            wait_until("the append is acknowledged or refused", async || {
+                result = stub.append(build_append(&id, term, end_lsn, data)).await;
+                !matches!(&result, Err(status) if status.code() == tonic::Code::Unavailable)
+            })
+            .await;
+            result
+        };
         let results = tokio::join!(
-            first_stub.append(build_append(&id, term, end_lsn, "77777777")),
-            second_stub.append(build_append(&id, term, end_lsn, "88888888")),
+            append_until_decided(first_stub, "77777777"),
+            append_until_decided(second_stub, "88888888"),
         );
         expected.extend(match results {
             (Ok(_), Err(_)) => b"77777777",
