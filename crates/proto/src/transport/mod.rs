@@ -151,7 +151,8 @@ pub enum TransportError {
         address: SocketAddr,
         source: io::Error,
     },
-    #[error("permission denied: only admin changes the catalog, but the certificate names {0}")]
+    #[error("permission denied: only admin changes the catalog, but the certificate names {}{}", .0,
+        if *.0 == Identity::Provisioner { ". It creates timelines and branches only through a gateway's CreateTimeline and CreateBranch" } else { "" })]
     NotAdministrator(Identity),
     #[error("this node is {expected}, but the certificate in tls_directory names {actual}")]
     WrongIdentity {

@@ -223,3 +223,31 @@ async fn commands_name_the_certificate_instead_of_diagnosing_healthy_nodes() {
     let command = build_command(Identity::Provisioner, &["retention", "show", &timeline]);
     expect_failure(command, "without --gateway").await;
 }
+
+#[tokio::test]
+async fn refusal_of_a_provisioner_or_a_reader_points_to_the_gateway() {
+    let cluster = start_cluster().await;
+    let (timeline, nodes) = (
+        create_timeline(&cluster).await,
+        cluster.get_log_node_addresses().join(","),
+    );
+    for (identity, arguments, expected) in [
+        (
+            Identity::Provisioner,
+            &["timeline", "create"][..],
+            "CreateTimeline",
+        ),
+        (
+            Identity::Reader(TenantId(TENANT)),
+            &["timeline", "read", &timeline],
+            "pass --gateway",
+        ),
+    ] {
+        let mut command = crate::support::build_command(cluster.get_directory(), arguments);
+        command.args(["--nodes", &nodes, "--tls-directory"]);
+        command.arg(super::language_clients::get_tls_directory(
+            &cluster, identity,
+        ));
+        crate::support::expect_failure(command, expected).await;
+    }
+}
