@@ -6,4 +6,4 @@
 - **Fix.** After a fork, a client reloads the catalog if a later batch is a recovery whose content reaches the client's version.
 - **Cost.** A client on any other fork reads the batches after its version every 5 s.
 - **Test.** `running_client_follows_a_recovered_chain_but_no_other_fork`.
-- **Remainder.** A client with a version that no recovering node had still needs a restart, because its catalog must not go back.
+- **Remainder.** [A client with a version that no recovering node had](bug-client-ahead-of-recovered-catalog.md) has its own fix.

@@ -14,5 +14,5 @@
 - **Why `Client::connect` with `nodes` must still fail:** Take two runs in which the node has the same disk, no peer, and a store with
   one more batch. In the first, the store is the bucket and the batch was acknowledged, so the old catalog omits a confirmed change. In the
   second, it is a changed copy, so the new catalog has a change that the fleet never made. The node receives the same answers in both, so
-  each listing is wrong in one of them, and a program acts on it. The test is
-  `known_issue_client_with_a_listing_cannot_connect_to_a_lone_node_that_has_missed_a_change`.
+  each listing is wrong in one of them, and a program acts on it. `connect` now
+  [marks the old one as unconfirmed](bug-client-cannot-connect-to-lone-node.md).

@@ -124,10 +124,23 @@ pub struct Client {
 impl Client {
     /// Opens the catalog with every timeline that the client may see, unless there are over 250,000.
     /// It is then like [`Self::connect_without_listing`]: see [`CatalogClient::has_all_timelines`].
-    /// Sessions with log nodes open on first use. During a store outage, see
-    /// [`CatalogClient::is_listing_confirmed`].
+    /// Sessions with log nodes open on first use. During a store outage, and through a node that
+    /// runs alone, see [`CatalogClient::is_listing_confirmed`].
     pub async fn connect(settings: &ClientSettings) -> Result<Self, ClientError> {
-        Self::connect_with_listing(settings, Listing::UpTo(MAX_WATCHED_TIMELINES)).await
+        let listing = Listing::UpTo(MAX_WATCHED_TIMELINES);
+        let error = match Self::connect_with_listing(settings, listing).await {
+            Err(error) if error.is_transient() => error,
+            result => return result,
+        };
+        // A node without a peer cannot verify the versions that it has missed.
+        let query = CatalogQuery {
+            listing: Some(listing),
+            accepts_outdated_listing: true,
+            ..CatalogQuery::default()
+        };
+        let connecting = Self::connect_with_scope(settings, CatalogScope::All, query);
+        let result = tokio::time::timeout(settings.timeout / 4, connecting).await;
+        result.ok().and_then(Result::ok).ok_or(error)
     }
 
     /// Like [`Self::connect`], with the timelines of `listing`.

@@ -47,6 +47,8 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration:
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 /// How many other nodes it asks before it accepts such a node's listing.
 const LISTING_COMPARISON_COUNT: usize = 3;
+/// A node admits only 64 short fields in a request.
+const MAX_NAMES_PER_REQUEST: usize = 40;
 
 type Reply = oneshot::Sender<Result<(), StoreError>>;
 
@@ -127,6 +129,7 @@ pub(super) fn start_watcher(
         queries: query_receiver,
         pending: VecDeque::new(),
         last_sequence: 0,
+        recovery_version: None,
         next_node: None,
         has_all_timelines: false,
         consumers: Vec::new(),
@@ -361,7 +364,11 @@ impl PendingQuery {
     fn is_answered_by(&self, catalog: &Catalog) -> bool {
         let query = &self.query;
         !(query.needs_latest || query.listing.is_some() || query.consumer.is_some())
-            && query.database_names.is_empty()
+            && (query.database_names.iter()).all(|name| {
+                catalog
+                    .get_database(name)
+                    .is_some_and(|it| catalog.get_timeline(it.timeline).is_some())
+            })
             && query.database_pool.is_none()
             && catalog.get_version().0 >= query.min_version.0.max(1)
             && (query.timelines.iter()).all(|&timeline| catalog.get_timeline(timeline).is_some())
@@ -373,6 +380,8 @@ struct Watcher {
     queries: mpsc::UnboundedReceiver<(CatalogQuery, Reply)>,
     pending: VecDeque<PendingQuery>,
     last_sequence: u64,
+    /// Of the last update. It lets a node tell that the catalog's version belongs to a lost history.
+    recovery_version: Option<u64>,
     /// A node that has a later version than that of the current watch.
     next_node: Option<Target>,
     /// Whether each watch asks for them.
@@ -443,6 +452,7 @@ impl Watcher {
                     if !update.is_batch_prefix {
                         update.batch = std::mem::take(&mut batch).into();
                         if self.apply_update(&mut catalog, &mut snapshot, &mut update).await? {
+                            self.recovery_version = update.recovery_version;
                             if !update.is_store_failing {
                                 comparison = None;
                             } else if comparison.is_none() {
@@ -462,7 +472,10 @@ impl Watcher {
                     let sent_count = self.pending.len();
                     self.add_queries(queries.drain(..));
                     if self.pending.len() > sent_count {
-                        _ = requests.send(self.create_request(CatalogQuery::default(), sent_count));
+                        let request = self.create_request(CatalogQuery::default(), sent_count);
+                        for request in self.split_request(request, sent_count) {
+                            _ = requests.send(request);
+                        }
                         may_send = false;
                         substitution = Some(Box::pin(self.shared.clone().wait_for_substitute()));
                     }
@@ -544,13 +557,15 @@ impl Watcher {
             query.timelines = specs.map(|spec| spec.id).collect();
         }
         let mut first_request = self.create_request(query, 0);
+        first_request.recovery_version = self.recovery_version;
         first_request.consumers = self.consumers.iter().map(|node| node.0).collect();
         if self.has_all_timelines {
             first_request.set_listing(Listing::All);
         }
+        let first_requests = self.split_request(first_request, 0);
         let start_call = |channel| {
             let (requests, receiver) = mpsc::unbounded_channel();
-            let messages = stream::iter([first_request.clone()]);
+            let messages = stream::iter(first_requests.clone());
             let messages = messages.chain(UnboundedReceiverStream::new(receiver));
             let mut client = GrpcClient::new(channel).max_decoding_message_size(MAX_BULK_BYTES);
             async move { Ok((requests, client.watch_catalog(messages).await?.into_inner())) }
@@ -609,6 +624,35 @@ impl Watcher {
         request
     }
 
+    /// Moves the excess names of `request` to further requests. The queries by name from `first_index`
+    /// on then wait for the last one.
+    fn split_request(
+        &mut self,
+        mut request: WatchCatalogRequest,
+        first_index: usize,
+    ) -> Vec<WatchCatalogRequest> {
+        let mut names = std::mem::take(&mut request.database_names);
+        names.sort_unstable();
+        names.dedup();
+        let mut chunks = names.chunks(MAX_NAMES_PER_REQUEST).map(<[_]>::to_vec);
+        request.database_names = chunks.next().unwrap_or_default();
+        let mut requests = vec![request];
+        for database_names in chunks {
+            self.last_sequence += 1;
+            requests.push(WatchCatalogRequest {
+                sequence: self.last_sequence,
+                database_names,
+                ..WatchCatalogRequest::default()
+            });
+        }
+        for pending in self.pending.range_mut(first_index..) {
+            if !pending.query.database_names.is_empty() {
+                pending.sequence = self.last_sequence;
+            }
+        }
+        requests
+    }
+
     /// Answers each query, or adds it to the next request.
     fn add_queries(&mut self, queries: impl IntoIterator<Item = (CatalogQuery, Reply)>) {
         let catalog = self.shared.catalog.borrow().clone();
@@ -631,7 +675,8 @@ impl Watcher {
             let query = &pending.query;
             let is_hint =
                 pending.reply.is_closed() && query.timelines.is_empty() && query.consumer.is_none();
-            if pending.is_answered_by(&catalog)
+            // A name can move to another timeline, so its answer waits for an update.
+            if pending.is_answered_by(&catalog) && query.database_names.is_empty()
                 || is_hint && self.pending.iter().any(|other| other.query.needs_latest)
             {
                 _ = pending.reply.send(Ok(()));
@@ -705,13 +750,16 @@ impl Watcher {
         }
         for pending in std::mem::take(&mut self.pending) {
             let has_failed = pending.sequence <= update.failed_sequence;
-            let is_confirmed = pending.sequence <= update.answered_sequence && !has_failed;
+            let is_confirmed = pending.sequence <= update.answered_sequence
+                && !has_failed
+                && pending.query.min_version <= catalog.get_version();
             if is_confirmed && pending.query.listing.is_some() {
                 self.has_all_timelines |= !update.is_listing_partial;
                 *self.shared.next_page_id.lock() = update.next_page_timeline.parse().ok();
                 (self.shared.has_all_timelines)
                     .fetch_or(!update.is_listing_partial, Ordering::Relaxed);
-                let is_current = pending.query.needs_latest || !may_be_outdated;
+                let is_current = pending.query.needs_latest
+                    || !(may_be_outdated || pending.query.accepts_outdated_listing);
                 (self.shared.is_listing_confirmed).store(is_current, Ordering::Relaxed);
             }
             if is_confirmed || pending.is_answered_by(catalog) {
@@ -723,7 +771,9 @@ impl Watcher {
         let has_failed_query = |pending: &PendingQuery| pending.sequence <= update.failed_sequence;
         let failed_queries = || self.pending.iter().filter(|it| has_failed_query(it));
         // A gateway's tenants share its watch, and a restart interrupts the lookups of all of them.
-        if failed_queries().any(|it| self.pins.is_none() || it.query.timelines.is_empty()) {
+        let is_lookup =
+            |query: &CatalogQuery| !(query.timelines.is_empty() && query.database_names.is_empty());
+        if failed_queries().any(|it| self.pins.is_none() || !is_lookup(&it.query)) {
             return Err(Status::unavailable(update.failure.clone()));
         }
         let has_failed_lookup = failed_queries().next().is_some();

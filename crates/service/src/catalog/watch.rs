@@ -302,7 +302,14 @@ impl Watch {
         work_size
     }
 
-    async fn handle_request(&mut self, request: WatchCatalogRequest) -> Result<(), Status> {
+    async fn handle_request(&mut self, mut request: WatchCatalogRequest) -> Result<(), Status> {
+        let recovery_version = self.head.get_recovery_version().0;
+        if request
+            .recovery_version
+            .is_some_and(|version| version < recovery_version)
+        {
+            request.min_version = 0;
+        }
         let listing = request.parse_listing()?;
         let mut timelines: Vec<TimelineId> = request
             .timelines
@@ -321,7 +328,7 @@ impl Watch {
             self.accepts_batch_prefixes = request.accepts_batch_prefixes;
             self.accepts_snapshot_parts =
                 request.accepts_snapshot_parts && request.use_stored_format;
-            // The first update replaces the client's catalog, which must not go back.
+            // The first update replaces the client's catalog, which goes back only in a recovery.
             let min_version = CatalogVersion(request.min_version);
             self.follower
                 .wait_for_version(min_version)
@@ -498,6 +505,7 @@ impl Watch {
         CatalogUpdate {
             cluster: self.head.get_cluster_id().to_string(),
             version: self.head.get_version().0,
+            recovery_version: Some(self.head.get_recovery_version().0),
             answered_sequence: template.answered_sequence,
             failed_sequence: template.failed_sequence,
             failure: std::mem::take(&mut template.failure),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
+use walbroker_catalog::{Change, ConsumerSpec, DatabaseSpec, TimelineRequest};
 use walbroker_client::ClientError;
 use walbroker_client::internal::{TimelinePins, connect_with_pins};
 use walbroker_core::Lsn;
@@ -137,15 +138,73 @@ async fn subscription_waits_for_a_quorum_beside_a_stalled_one() {
     assert_eq!(chunk, (end_lsn, "a".into()));
 }
 
-/// The first update of each watch replaces the catalog, which nothing else changes during the outage.
-#[tokio::test]
-async fn unknown_id_in_a_store_outage_does_not_restart_the_shared_watch() {
+/// Also returns the directory of the store.
+async fn start_with_store_service() -> (tempfile::TempDir, StoreService, TestCluster) {
     let directory = tempfile::tempdir().unwrap();
     let store = StoreService::start(StoreServiceSettings::new(directory.path())).unwrap();
     let cluster = TestCluster::start(|settings| {
         (settings.store, settings.page_server_count) = (Some(store.get_store_settings("fleet")), 0);
     })
     .await;
+    (directory, store, cluster)
+}
+
+#[tokio::test]
+async fn lookups_by_name_succeed_in_any_number_and_beside_an_unknown_one_in_a_store_outage() {
+    let (_directory, store, cluster) = start_with_store_service().await;
+    let admin = cluster.connect_client().await;
+    let databases = Vec::from_iter((1..=200).map(|low| DatabaseSpec {
+        name: format!("d{low}"),
+        timeline: TimelineId { high: 1 << 62, low }.with_postgres_timeline(1),
+        server: None,
+    }));
+    let requests = Vec::from_iter(databases.iter().map(|database| TimelineRequest {
+        consumer: Some(ConsumerSpec::NONE),
+        start_lsn: Lsn(16 << 20),
+        ..TimelineRequest::new(database.timeline)
+    }));
+    let changes = databases.iter().cloned().map(Change::PutDatabase).collect();
+    let catalog = admin.get_catalog_client();
+    catalog.create_timelines(&requests).await.unwrap();
+    catalog.commit_unconditionally(changes).await.unwrap();
+
+    let (nodes, pins) = (
+        cluster.get_log_node_addresses(),
+        Some(TimelinePins::new(1000)),
+    );
+    let query = CatalogQuery::default();
+    let catalog = connect_with_pins(admin.get_transport(), &nodes, query, pins, TIMEOUT)
+        .await
+        .unwrap();
+    let look_up = async |database: &DatabaseSpec| {
+        let catalog = catalog.look_up_database(&database.name).await.unwrap();
+        assert_eq!(catalog.get_database(&database.name), Some(database));
+        assert!(catalog.get_timeline(database.timeline).is_some());
+    };
+    join_all(databases[2..].iter().map(&look_up)).await;
+
+    store.add_fault(FaultRule::new(StoreFault::Refusal));
+    let look_up_unknown = async {
+        loop {
+            _ = catalog.look_up_database("unknown").await;
+        }
+    };
+    let look_up_known = async {
+        for database in &databases[..4] {
+            look_up(database).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = look_up_unknown => {}
+        () = look_up_known => {}
+    }
+}
+
+/// The first update of each watch replaces the catalog, which nothing else changes during the outage.
+#[tokio::test]
+async fn unknown_id_in_a_store_outage_does_not_restart_the_shared_watch() {
+    let (_directory, store, cluster) = start_with_store_service().await;
     let settings = cluster.create_transport_settings(Identity::Admin).unwrap();
     let (transport, nodes) = (
         Transport::new(&settings).unwrap(),

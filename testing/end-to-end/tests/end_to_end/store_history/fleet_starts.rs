@@ -126,14 +126,18 @@ async fn lone_node_lists_the_timelines_of_its_store_and_reports_the_unverified_b
 }
 
 #[tokio::test]
-async fn known_issue_client_with_a_listing_cannot_connect_to_a_lone_node_that_has_missed_a_change()
-{
-    let (cluster, _) = build_lone_node_command(&[]).await;
+async fn client_gets_an_unconfirmed_listing_from_a_lone_node_that_has_missed_a_change() {
+    let (mut cluster, _) = build_lone_node_command(&[]).await;
     let settings =
         walbroker_client::ClientSettings::from_nodes([cluster.get_node(LOG_NODES[2]).address]);
-    let result = Client::connect(&settings).await;
-    assert!(
-        result.is_err_and(|error| error.to_string().contains("no answer within")),
-        "known issue no longer shows: the client connects; remove it from docs/known-issues.md and invert this test"
-    );
+    let client = Client::connect(&settings).await.unwrap();
+    let catalog = client.get_catalog_client();
+    assert!(!catalog.is_listing_confirmed());
+    assert_eq!(catalog.get_catalog().get_timeline_count(), 1);
+    assert!(catalog.look_up_all_timelines().await.is_err());
+    cluster.start_node(LOG_NODES[0]).await.unwrap();
+    wait_until("the client has the missed timeline", async || {
+        catalog.get_catalog().get_timeline_count() == 2
+    })
+    .await;
 }

@@ -124,6 +124,38 @@ async fn running_client_follows_the_nodes_to_new_addresses_and_through_a_recover
 }
 
 #[tokio::test]
+async fn running_client_follows_a_recovery_that_ends_below_its_catalog_version() {
+    let (mut cluster, client, store) = start_log_nodes(&[]).await;
+    let [survivor, lost_nodes @ ..] = LOG_NODES;
+    let backup = copy_store(&cluster, &store, "backup").await;
+    let mut log = create_log(&client, EXTERNAL_CONSUMER, SEGMENT_BYTES).await;
+    log.extend_to(&client, 0).await;
+    wait_for_commit(&client, &log, &LOG_NODES).await;
+    cluster.stop_node(survivor).await.unwrap();
+    for _ in 0..30 {
+        create_log(&client, EXTERNAL_CONSUMER, SEGMENT_BYTES).await;
+    }
+    cluster.stop_nodes().await.unwrap();
+    restore_directory(&backup, &store).unwrap();
+    for name in lost_nodes {
+        cluster.get_node_mut(name).wipe_disk().unwrap();
+    }
+    recover_twice(&cluster, &[survivor]).await;
+    cluster.start_nodes().await.unwrap();
+    wait_until("the client has the recovered catalog", async || {
+        client
+            .get_catalog_client()
+            .get_catalog()
+            .get_timeline_count()
+            == 1
+    })
+    .await;
+    let mut log = create_log(&client, EXTERNAL_CONSUMER, SEGMENT_BYTES).await;
+    log.extend_to(&client, 0).await;
+    log.verify_content(&client, 0).await;
+}
+
+#[tokio::test]
 async fn client_changes_nothing_in_a_retired_store_while_no_node_answers() {
     let (mut cluster, _, store) = start_log_nodes(&[]).await;
     cluster.stop_nodes().await.unwrap();
