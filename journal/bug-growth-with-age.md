@@ -4,8 +4,8 @@
 
 ## The archive of tombstones
 
-Each archival reads the whole archive, adds 65,536 ids and writes it again. Every log node then holds the object, its decoded ids and the encoded copy in memory, the first with one of the others at a time.
-At 500 deletions a second that happens every 131 s. After a day the object has 690 MB, and after eight days it exceeds S3's 5 GiB for one PUT.
+Each archival reads the whole archive, adds 65,536 ids and writes it again.
+At 500 deletions a second that happens every 131 s. After a day the object has 690 MB. [Streaming](bug-archive-fills-memory.md) has since bounded the memory and lifted the limit of one PUT.
 
 | Option, all argued | Verdict |
 |---|---|

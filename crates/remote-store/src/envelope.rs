@@ -14,6 +14,11 @@ pub(crate) struct Envelope {
 }
 
 impl Envelope {
+    /// Returns the bytes before the body.
+    pub(crate) fn encode_prefix(self) -> Vec<u8> {
+        [self.magic, self.version.to_le_bytes()].concat()
+    }
+
     pub(crate) fn encode_value(self, value: &impl Serialize) -> Bytes {
         let mut encoded = Vec::new();
         self.append_value(value, &mut encoded);
@@ -29,7 +34,7 @@ impl Envelope {
     /// Frames the bytes that `encode_body` appends.
     pub(crate) fn append_body(self, output: &mut Vec<u8>, encode_body: impl FnOnce(&mut Vec<u8>)) {
         let start = output.len();
-        output.extend([self.magic, self.version.to_le_bytes()].as_flattened());
+        output.extend(self.encode_prefix());
         encode_body(output);
         output.extend(xxh3_64(&output[start..]).to_le_bytes());
     }

@@ -103,11 +103,11 @@ impl RemoteStore {
 pub(crate) async fn put_file(
     directory: PathBuf,
     key: String,
-    data: Bytes,
+    chunks: impl IntoIterator<Item = io::Result<Bytes>> + Send + 'static,
     mode: PutMode,
 ) -> object_store::Result<()> {
     run_blocking(move || {
-        write_object(&directory, &key, &data, mode == PutMode::Overwrite).map_err(|error| {
+        write_object(&directory, &key, chunks, mode == PutMode::Overwrite).map_err(|error| {
             match error.kind() {
                 AlreadyExists => object_store::Error::AlreadyExists {
                     path: key,
@@ -125,7 +125,12 @@ pub(crate) async fn put_file(
 
 /// Stores an object durably, and fails with `AlreadyExists` if it exists and `may_replace` is
 /// false. Unlike `object_store`, it sets the permissions before the object is visible.
-fn write_object(directory: &Path, key: &str, data: &[u8], may_replace: bool) -> io::Result<()> {
+fn write_object(
+    directory: &Path,
+    key: &str,
+    chunks: impl IntoIterator<Item = io::Result<Bytes>>,
+    may_replace: bool,
+) -> io::Result<()> {
     let (root, path) = (fs::metadata(directory)?, directory.join(key));
     let parent = path.parent().expect("the path includes a key");
     create_directories(&root, parent)?;
@@ -134,7 +139,7 @@ fn write_object(directory: &Path, key: &str, data: &[u8], may_replace: bool) -> 
         .mode(0o600)
         .open(&staging_path)?;
     let result = inherit_permissions(&root, &file, 0o660)
-        .and_then(|()| file.write_all(data))
+        .and_then(|()| (chunks.into_iter()).try_for_each(|chunk| file.write_all(&chunk?)))
         .and_then(|()| file.sync_all())
         .and_then(|()| match parse_segment_key(key) {
             Some(_) => raise_modification_time(&file, upload_seconds),
@@ -206,8 +211,9 @@ mod tests {
         ] {
             let root = tempfile::tempdir().unwrap();
             fs::set_permissions(&root, Permissions::from_mode(root_mode)).unwrap();
-            write_object(root.path(), "a/b/c", b"first", false).unwrap();
-            let error = write_object(root.path(), "a/b/c", b"second", false).unwrap_err();
+            write_object(root.path(), "a/b/c", [Ok("first".into())], false).unwrap();
+            let error =
+                write_object(root.path(), "a/b/c", [Ok("second".into())], false).unwrap_err();
             assert_eq!(error.kind(), AlreadyExists);
             assert_eq!(fs::read(root.path().join("a/b/c")).unwrap(), b"first");
             assert_eq!(WalkDir::new(&root).into_iter().count(), 4);

@@ -1,6 +1,7 @@
 //! Requests to the object store, each with a timeout and within a retry budget.
 
 mod budget;
+mod multipart;
 mod validation;
 
 use std::error::Error;
@@ -441,7 +442,7 @@ impl RemoteStore {
             .unwrap_or(&self.shared.backend);
         let timeout = self.get_request_timeout(byte_count) * timeout_factor;
         if let Some(directory) = self.shared.directory.clone() {
-            let request = put_file(directory, key.to_owned(), data, options.mode);
+            let request = put_file(directory, key.to_owned(), [Ok(data)], options.mode);
             return self.await_with_timeout(key, timeout, request).await;
         }
         let request = backend.put_opts(&path, data.into(), options);

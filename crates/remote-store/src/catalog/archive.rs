@@ -1,8 +1,13 @@
 //! The objects of [`TombstoneArchive`]s: blocks of big-endian ids, each followed by its checksum.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use parking_lot::Mutex;
 use walbroker_catalog::{ARCHIVE_BLOCK_ID_COUNT, Archival, Catalog, TombstoneArchive};
 use walbroker_core::TimelineId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -14,6 +19,8 @@ use crate::{RemoteStore, StoreError};
 const ARCHIVES_PREFIX: &str = "catalog/tombstones/";
 pub(super) const BLOCK_BYTES: usize = ARCHIVE_BLOCK_ID_COUNT * size_of::<u128>() + size_of::<u64>();
 const MAX_PARALLEL_READS: usize = 64;
+/// A pass over an archive holds this many blocks in memory: 4 MiB.
+const CHUNK_BLOCK_COUNT: usize = 256;
 
 /// The key ends in the format version, because a ranged read would not see a header.
 pub(super) fn format_key(archive: &TombstoneArchive) -> String {
@@ -63,20 +70,52 @@ pub(super) fn group_by_block(
     blocks
 }
 
-/// Returns the ids in `content`, which is the whole object of `archive`.
-pub(super) fn decode_archive(
-    archive: &TombstoneArchive,
-    content: &[u8],
-) -> Result<Vec<TimelineId>, StoreError> {
-    let (mut blocks, mut ids) = (content.chunks(BLOCK_BYTES), Vec::new());
-    for index in 0..archive.first_ids.len() {
-        ids.extend(decode_block(
-            archive,
-            index,
-            blocks.next().unwrap_or_default(),
-        )?);
+/// Consecutive blocks of an archive.
+pub(super) struct ArchiveChunk {
+    ids: Vec<TimelineId>,
+    pub(super) data: Bytes,
+    pub(super) object_bytes: u64,
+}
+
+/// Merges a catalog's tombstones into the ids of its archive.
+struct ArchiveEncoder {
+    /// Has the first ids of the blocks that are encoded.
+    archival: Archival,
+    /// How many of `archival.timelines` are merged.
+    merged_count: usize,
+    /// Merged ids that fill no block yet.
+    pending_ids: Vec<TimelineId>,
+}
+
+impl ArchiveEncoder {
+    /// Takes the next ids of the old archive, or `None` at its end. Returns the blocks that they complete.
+    fn encode_blocks(&mut self, old_ids: Option<Vec<TimelineId>>) -> Bytes {
+        let Archival { archive, timelines } = &mut self.archival;
+        let (is_last, old_ids) = (old_ids.is_none(), old_ids.unwrap_or_default());
+        let new_ids = &timelines[self.merged_count..];
+        let new_ids =
+            &new_ids[..new_ids.partition_point(|id| is_last || Some(id) <= old_ids.last())];
+        self.merged_count += new_ids.len();
+        let ids = &mut self.pending_ids;
+        ids.extend(old_ids.iter().merge(new_ids).dedup());
+        let id_count = match is_last {
+            true => ids.len(),
+            false => ids.len() - ids.len() % ARCHIVE_BLOCK_ID_COUNT,
+        };
+        let mut encoded = Vec::with_capacity(get_max_archive_bytes(id_count) as usize);
+        for block in ids[..id_count].chunks(ARCHIVE_BLOCK_ID_COUNT) {
+            let (start, index) = (encoded.len(), archive.first_ids.len());
+            archive.first_ids.push(block[0]);
+            encoded.extend(block.iter().flat_map(|id| u128::from(*id).to_be_bytes()));
+            encoded.extend(compute_checksum(archive, index, &encoded[start..]));
+        }
+        ids.drain(..id_count);
+        encoded.into()
     }
-    Ok(ids)
+}
+
+fn get_max_archive_bytes(id_count: usize) -> u64 {
+    (id_count.div_ceil(ARCHIVE_BLOCK_ID_COUNT) * BLOCK_BYTES) as u64
 }
 
 impl RemoteStore {
@@ -96,8 +135,43 @@ impl RemoteStore {
         let Some(archive) = catalog.get_archive() else {
             return Ok(());
         };
-        let part = self.read_part(&format_key(archive), None).await?;
-        decode_archive(archive, &part.data).map(drop)
+        let chunks = self.read_archive_chunks(archive);
+        chunks.try_for_each(|_| std::future::ready(Ok(()))).await
+    }
+
+    /// Reads and verifies the object of `archive`, from its start to its end.
+    pub(super) fn read_archive_chunks(
+        &self,
+        archive: &TombstoneArchive,
+    ) -> impl Stream<Item = Result<ArchiveChunk, StoreError>> {
+        let (archive, block_count) = (Arc::new(archive.clone()), archive.first_ids.len());
+        stream::iter((0..block_count).step_by(CHUNK_BLOCK_COUNT)).then(move |first_index| {
+            let archive = archive.clone();
+            let indexes = first_index..block_count.min(first_index + CHUNK_BLOCK_COUNT);
+            retry_corrupt_read(move || self.read_archive_chunk(archive.clone(), indexes.clone()))
+        })
+    }
+
+    async fn read_archive_chunk(
+        &self,
+        archive: Arc<TombstoneArchive>,
+        indexes: Range<usize>,
+    ) -> Result<ArchiveChunk, StoreError> {
+        let range = (indexes.start * BLOCK_BYTES) as u64..(indexes.end * BLOCK_BYTES) as u64;
+        let part = self.read_part(&format_key(&archive), Some(range)).await?;
+        run_blocking(move || {
+            let (mut blocks, mut ids) = (part.data.chunks(BLOCK_BYTES), Vec::new());
+            for index in indexes {
+                let block = blocks.next().unwrap_or_default();
+                ids.extend(decode_block(&archive, index, block)?);
+            }
+            Ok(ArchiveChunk {
+                ids,
+                data: part.data,
+                object_bytes: part.object_bytes,
+            })
+        })
+        .await
     }
 
     pub(super) async fn find_archived_timelines(
@@ -138,43 +212,33 @@ impl RemoteStore {
     /// Stores the successor of the catalog's archive, with its tombstones added. It has no effect
     /// until a batch includes the result.
     pub(super) async fn write_archive(&self, catalog: &Catalog) -> Result<Archival, StoreError> {
-        let mut previous = None;
-        if let Some(archive) = catalog.get_archive() {
-            previous = Some((
-                archive.clone(),
-                self.read_part(&format_key(archive), None).await?.data,
-            ));
-        }
-        let catalog = catalog.clone();
-        let (archival, encoded) = run_blocking(move || {
-            let timelines = Vec::from_iter(catalog.iter_tombstones());
-            let mut ids = timelines.clone();
-            if let Some((archive, content)) = previous {
-                ids.extend(decode_archive(&archive, &content)?);
-            }
-            ids.sort();
-            ids.dedup();
-            let archive = TombstoneArchive {
-                sequence: catalog.get_next_archive_sequence(),
-                nonce: rand::random(),
-                first_ids: ids
-                    .iter()
-                    .copied()
-                    .step_by(ARCHIVE_BLOCK_ID_COUNT)
-                    .collect(),
-            };
-            let mut encoded = Vec::with_capacity(archive.first_ids.len() * BLOCK_BYTES);
-            for (index, block) in ids.chunks(ARCHIVE_BLOCK_ID_COUNT).enumerate() {
-                let start = encoded.len();
-                encoded.extend(block.iter().flat_map(|id| u128::from(*id).to_be_bytes()));
-                encoded.extend(compute_checksum(&archive, index, &encoded[start..]));
-            }
-            Ok::<_, StoreError>((Archival { archive, timelines }, encoded))
-        })
-        .await?;
-        self.create_object(&format_key(&archival.archive), encoded.into())
-            .await?;
-        Ok(archival)
+        let archive = TombstoneArchive {
+            sequence: catalog.get_next_archive_sequence(),
+            nonce: rand::random(),
+            first_ids: Vec::new(),
+        };
+        let (key, head) = (format_key(&archive), catalog.clone());
+        let timelines = run_blocking(move || Vec::from_iter(head.iter_tombstones())).await;
+        let old_block_count = catalog.get_archive().map_or(0, |old| old.first_ids.len());
+        let max_id_count = old_block_count * ARCHIVE_BLOCK_ID_COUNT + timelines.len();
+        let encoder = Arc::new(Mutex::new(ArchiveEncoder {
+            archival: Archival { archive, timelines },
+            merged_count: 0,
+            pending_ids: Vec::new(),
+        }));
+        let old_chunks = match catalog.get_archive() {
+            Some(old) => self.read_archive_chunks(old).boxed(),
+            None => stream::empty().boxed(),
+        };
+        let chunks = (old_chunks.map_ok(|chunk| Some(chunk.ids)))
+            .chain(stream::iter([Ok(None)]))
+            .and_then(|old_ids| {
+                let encoder = encoder.clone();
+                run_blocking(move || Ok(encoder.lock().encode_blocks(old_ids)))
+            });
+        let max_bytes = get_max_archive_bytes(max_id_count);
+        self.upload_stream(&key, max_bytes, chunks.boxed()).await?;
+        Ok(encoder.lock().archival.clone())
     }
 
     /// Deletes the archives before the predecessor of the catalog's, which serves older readers.

@@ -5,16 +5,19 @@
 //! request for each new timeline.
 
 use std::fs::File;
-use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use walbroker_catalog::{Catalog, TombstoneArchive};
 use walbroker_core::{Backoff, TimelineId};
+use xxhash_rust::xxh3::Xxh3Default;
 
-use super::archive::{BLOCK_BYTES, decode_archive, decode_block, format_key, group_by_block};
-use super::{CatalogClient, CatalogFollower, replace_file};
+use super::archive::{BLOCK_BYTES, decode_block, group_by_block};
+use super::{CatalogClient, CatalogFollower};
 use crate::StoreError;
 use crate::blocking::run_blocking;
 use crate::envelope::Envelope;
@@ -35,7 +38,7 @@ impl CatalogClient {
     pub async fn maintain_archive_copy(self, directory: PathBuf) {
         let (mut catalogs, mut backoff) = (self.subscribe(), RETRY_BACKOFF);
         let path = directory.join(FILE_NAME);
-        let read = run_blocking(move || read_copy(&directory, |archive, _| Ok(archive)));
+        let read = run_blocking(move || read_copy(&directory, drop));
         let mut copied = read.await.ok().flatten();
         loop {
             let archive = catalogs.borrow_and_update().get_archive().cloned();
@@ -45,10 +48,13 @@ impl CatalogClient {
                     Err(_) => return,
                 }
             };
-            match self.copy_archive(archive.clone(), path.clone()).await {
+            match self.copy_archive(&archive, &path).await {
                 Ok(()) => (copied, backoff) = (Some(archive), RETRY_BACKOFF),
                 Err(error) => {
                     tracing::warn!(%error, "cannot copy the tombstone archive");
+                    // A full disk needs the space for its log.
+                    let temporary_path = path.with_extension("tmp");
+                    _ = run_blocking(move || std::fs::remove_file(temporary_path)).await;
                     tokio::time::sleep(backoff.next_delay()).await;
                 }
             }
@@ -57,24 +63,58 @@ impl CatalogClient {
 
     async fn copy_archive(
         &self,
-        archive: TombstoneArchive,
-        path: PathBuf,
+        archive: &TombstoneArchive,
+        path: &Path,
     ) -> Result<(), StoreError> {
-        let content = self
-            .get_store()
-            .read_part(&format_key(&archive), None)
-            .await?
-            .data;
-        run_blocking(move || {
-            decode_archive(&archive, &content)?;
-            let result = replace_file(&path, &ENVELOPE.encode_value(&(archive, &content[..])));
-            result.map(drop).map_err(|cause| {
-                // A full disk needs the space for its log.
-                _ = std::fs::remove_file(path.with_extension("tmp"));
-                StoreError::Io { path, cause }
-            })
-        })
-        .await
+        let to_error = |cause| StoreError::Io {
+            path: path.to_owned(),
+            cause,
+        };
+        let mut chunks = pin!(self.get_store().read_archive_chunks(archive));
+        let mut next_chunk = chunks.try_next().await?;
+        let content_bytes = next_chunk.as_ref().map_or(0, |chunk| chunk.object_bytes);
+        let header = postcard::to_extend(&(archive, content_bytes), ENVELOPE.encode_prefix());
+        let (header, copy_path) = (header.expect("the header is serializable"), path.to_owned());
+        let creation = run_blocking(move || CopyWriter::create(copy_path)?.append_data(&header));
+        let mut writer = creation.await.map_err(to_error)?;
+        while let Some(chunk) = next_chunk {
+            let write = run_blocking(move || writer.append_data(&chunk.data));
+            writer = write.await.map_err(to_error)?;
+            next_chunk = chunks.try_next().await?;
+        }
+        (run_blocking(move || writer.replace_copy()).await).map_err(to_error)
+    }
+}
+
+/// Writes an [`ENVELOPE`] in pieces, to a temporary file beside `path`.
+struct CopyWriter {
+    path: PathBuf,
+    file: File,
+    hasher: Xxh3Default,
+}
+
+impl CopyWriter {
+    fn create(path: PathBuf) -> io::Result<Self> {
+        path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
+        let (file, hasher) = (
+            File::create(path.with_extension("tmp"))?,
+            Xxh3Default::new(),
+        );
+        Ok(Self { path, file, hasher })
+    }
+
+    /// It syncs each piece, so that the log's syncs on the same disk wait for no more than one.
+    fn append_data(mut self, data: &[u8]) -> io::Result<Self> {
+        self.hasher.update(data);
+        self.file.write_all(data)?;
+        self.file.sync_data()?;
+        Ok(self)
+    }
+
+    fn replace_copy(self) -> io::Result<()> {
+        let checksum = self.hasher.digest().to_le_bytes();
+        let path = self.append_data(&checksum)?.path;
+        std::fs::rename(path.with_extension("tmp"), path)
     }
 }
 
@@ -120,11 +160,9 @@ fn search_copy(
     let content_offset = file.stream_position().ok()?;
     let mut archived = Vec::new();
     for (index, timelines) in group_by_block(catalog, archive, timelines) {
-        let offset = (index * BLOCK_BYTES) as u64;
-        let mut block =
-            vec![0; content_bytes.checked_sub(offset)?.min(BLOCK_BYTES as u64) as usize];
-        file.seek(SeekFrom::Start(content_offset + offset)).ok()?;
-        file.read_exact(&mut block).ok()?;
+        let offset = content_offset + (index * BLOCK_BYTES) as u64;
+        file.seek(SeekFrom::Start(offset)).ok()?;
+        let block = read_block(&mut file, content_bytes, index).ok()?;
         let ids = decode_block(archive, index, &block).ok()?;
         archived.extend(
             timelines
@@ -135,23 +173,76 @@ fn search_copy(
     Some(archived)
 }
 
-/// Returns the ids of the copy in `directory`, if there is one.
-pub(super) fn read_archived_timelines(directory: &Path) -> Result<Vec<TimelineId>, StoreError> {
-    let timelines = read_copy(directory, |archive, content| {
-        decode_archive(&archive, content)
-    })?;
-    Ok(timelines.unwrap_or_default())
+/// Reads block `index` of an object of `content_bytes`, at which `reader` is positioned.
+fn read_block(reader: &mut impl Read, content_bytes: u64, index: usize) -> io::Result<Vec<u8>> {
+    let remaining_bytes = content_bytes.saturating_sub((index * BLOCK_BYTES) as u64);
+    let mut block = vec![0; remaining_bytes.min(BLOCK_BYTES as u64) as usize];
+    reader.read_exact(&mut block)?;
+    Ok(block)
 }
 
-fn read_copy<T>(
+/// Returns the ids of the copy in `directory`, if there is one.
+pub(super) fn read_archived_timelines(directory: &Path) -> Result<Vec<TimelineId>, StoreError> {
+    let mut timelines = Vec::new();
+    read_copy(directory, |ids| timelines.extend(ids))?;
+    Ok(timelines)
+}
+
+/// Verifies each block of the copy in `directory`, and passes its ids to `visit_block`.
+fn read_copy(
     directory: &Path,
-    decode: impl FnOnce(TombstoneArchive, &[u8]) -> Result<T, StoreError>,
-) -> Result<Option<T>, StoreError> {
+    mut visit_block: impl FnMut(Vec<TimelineId>),
+) -> Result<Option<TombstoneArchive>, StoreError> {
     let path = directory.join(FILE_NAME);
-    let encoded = match std::fs::read(&path) {
-        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(|cause| StoreError::Io { path, cause })?,
+    let to_error = |cause| StoreError::Io {
+        path: path.clone(),
+        cause,
     };
-    let (archive, content) = ENVELOPE.decode_value(FILE_NAME, &encoded)?;
-    decode(archive, content).map(Some)
+    let mut reader = match File::open(&path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+        result => BufReader::new(result.map_err(to_error)?),
+    };
+    let mut prefix = [0; ENVELOPE_PREFIX_BYTES as usize];
+    reader.read_exact(&mut prefix).map_err(to_error)?;
+    if prefix[..] != ENVELOPE.encode_prefix() {
+        let reason = "wrong magic number or format version";
+        return Err(StoreError::from_corruption(FILE_NAME, reason));
+    }
+    let ((archive, content_bytes), _): ((TombstoneArchive, u64), _) =
+        postcard::from_io((&mut reader, &mut [][..]))
+            .map_err(|error| StoreError::from_corruption(FILE_NAME, error))?;
+    for index in 0..archive.first_ids.len() {
+        let block = read_block(&mut reader, content_bytes, index).map_err(to_error)?;
+        visit_block(decode_block(&archive, index, &block)?);
+    }
+    Ok(Some(archive))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::archive::format_key;
+    use super::*;
+    use crate::{CatalogScope, RemoteStore, StoreSettings, initialize_cluster};
+
+    #[tokio::test]
+    async fn streamed_copy_has_the_format_of_the_previous_release() {
+        let directory = tempfile::tempdir().unwrap();
+        let settings = StoreSettings::from_directory(directory.path().join("store"));
+        let store = RemoteStore::open(&settings).unwrap();
+        initialize_cluster(&store).await.unwrap();
+        let client = CatalogClient::open(store.clone(), CatalogScope::All, None);
+        let client = client.await.unwrap();
+        let ids = Vec::from_iter((0..400_000).map(|id| TimelineId::from(id << 100)));
+        let catalog = client.get_catalog().with_archived_tombstones(ids.clone());
+        let archive = store.write_archive(&catalog).await.unwrap().archive;
+        let path = directory.path().join(FILE_NAME);
+        client.copy_archive(&archive, &path).await.unwrap();
+
+        let content = store.read_object(&format_key(&archive)).await.unwrap();
+        let expected = ENVELOPE.encode_value(&(&archive, &content.unwrap()[..]));
+        assert!(std::fs::read(&path).unwrap() == expected);
+        assert!(read_archived_timelines(directory.path()).unwrap() == ids);
+        std::fs::write(&path, &expected[..expected.len() - BLOCK_BYTES]).unwrap();
+        assert!(read_archived_timelines(directory.path()).is_err());
+    }
 }

@@ -16,9 +16,11 @@ use rand::rngs::SmallRng;
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::crypto::{Checksum, Crc64Nvme, Md5};
 use s3s::dto::{
-    CommonPrefix, DeleteObjectInput, DeleteObjectOutput, ETag, GetObjectInput, GetObjectOutput,
-    HeadObjectInput, HeadObjectOutput, ListObjectsV2Input, ListObjectsV2Output, Object,
-    PutObjectInput, PutObjectOutput, StreamingBlob,
+    AbortMultipartUploadInput, AbortMultipartUploadOutput, CommonPrefix,
+    CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CreateMultipartUploadInput,
+    CreateMultipartUploadOutput, DeleteObjectInput, DeleteObjectOutput, ETag, GetObjectInput,
+    GetObjectOutput, HeadObjectInput, HeadObjectOutput, ListObjectsV2Input, ListObjectsV2Output,
+    Object, PutObjectInput, PutObjectOutput, StreamingBlob, UploadPartInput, UploadPartOutput,
 };
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::Instant;
@@ -27,6 +29,7 @@ use walbroker_service::{find_memory_limit, get_monotonic_nanos};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::faults::FaultTable;
+use super::multipart::UploadTable;
 use super::objects::{ObjectTable, StoredObject};
 use super::record::RequestLog;
 use super::{
@@ -52,6 +55,7 @@ const LINK_CHUNK_BYTES: u64 = 16 << 10;
 pub(super) struct State {
     pub(super) secret_access_key: String,
     pub(super) objects: ObjectTable,
+    pub(super) uploads: Mutex<UploadTable>,
     pub(super) faults: Mutex<FaultTable>,
     pub(super) log: Mutex<RequestLog>,
     pub(super) stalled_keys: Mutex<HashSet<String>>,
@@ -73,6 +77,7 @@ impl State {
             latency: settings.latency,
             clock_lag: settings.clock_lag,
             latency_random: Mutex::new(SmallRng::seed_from_u64(!settings.seed)),
+            uploads: Mutex::default(),
             log: Mutex::default(),
             stalled_keys: Mutex::default(),
             link_idle_times: Mutex::default(),
@@ -173,6 +178,24 @@ impl Exchange {
             Err(build_fault_error(LOST_REPLY_STATUS))
         });
         task.await.map_err(S3Error::internal_error)?
+    }
+
+    async fn receive_body(
+        &mut self,
+        content_length: Option<i64>,
+        body: Option<StreamingBlob>,
+    ) -> S3Result<Vec<u8>> {
+        let body_bytes = content_length.ok_or_else(|| s3_error!(MissingContentLength))? as usize;
+        if body_bytes > MAX_BODY_BYTES {
+            return Err(s3_error!(EntityTooLarge));
+        }
+        let mut data = Vec::with_capacity(body_bytes);
+        let mut body = stream::iter(body).flatten();
+        while let Some(chunk) = body.next().await {
+            data.extend_from_slice(&chunk.map_err(|_| s3_error!(IncompleteBody))?);
+            self.record.byte_count = data.len() as u64;
+        }
+        Ok(data)
     }
 
     fn has_valid_checksums(&self, input: &PutObjectInput, data: &[u8]) -> bool {
@@ -417,23 +440,86 @@ impl S3 for Handler {
             &request.input.key,
         )?;
         let mut input = request.input;
-        let body_bytes = input
-            .content_length
-            .ok_or_else(|| s3_error!(MissingContentLength))? as usize;
-        if body_bytes > MAX_BODY_BYTES {
-            return Err(s3_error!(EntityTooLarge));
-        }
-        let mut data = Vec::with_capacity(body_bytes);
-        let mut body = stream::iter(input.body.take()).flatten();
-        while let Some(chunk) = body.next().await {
-            data.extend_from_slice(&chunk.map_err(|_| s3_error!(IncompleteBody))?);
-            exchange.record.byte_count = data.len() as u64;
-        }
+        let data = exchange
+            .receive_body(input.content_length, input.body.take())
+            .await?;
         exchange.record.content_hash = Some(hash_content(&input.key, &data));
         exchange
             .run_operation(|exchange| exchange.put_object(input, data))
             .await
             .map(S3Response::new)
+    }
+
+    async fn create_multipart_upload(
+        &self,
+        _request: S3Request<CreateMultipartUploadInput>,
+    ) -> S3Result<S3Response<CreateMultipartUploadOutput>> {
+        Ok(S3Response::new(CreateMultipartUploadOutput {
+            upload_id: Some(self.0.uploads.lock().create_upload()),
+            ..CreateMultipartUploadOutput::default()
+        }))
+    }
+
+    /// It counts as a PUT in faults and records.
+    async fn upload_part(
+        &self,
+        request: S3Request<UploadPartInput>,
+    ) -> S3Result<S3Response<UploadPartOutput>> {
+        let UploadPartInput { bucket, key, .. } = &request.input;
+        let mut exchange = self.begin_exchange(&request, RequestMethod::Put, bucket, key)?;
+        let input = request.input;
+        let data = exchange
+            .receive_body(input.content_length, input.body)
+            .await?;
+        let (id, number, e_tag) = (
+            input.upload_id,
+            input.part_number,
+            format_etag(xxh3_64(&data)),
+        );
+        let insert_part = move |exchange: &mut Exchange| {
+            exchange
+                .state
+                .uploads
+                .lock()
+                .insert_part(&id, number, data)?;
+            exchange.record.outcome = RequestOutcome::Succeeded;
+            Ok(())
+        };
+        exchange.run_operation(insert_part).await?;
+        Ok(S3Response::new(UploadPartOutput {
+            e_tag: Some(e_tag),
+            ..UploadPartOutput::default()
+        }))
+    }
+
+    /// It counts as a PUT without a body in faults and records.
+    async fn complete_multipart_upload(
+        &self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> S3Result<S3Response<CompleteMultipartUploadOutput>> {
+        let CompleteMultipartUploadInput { bucket, key, .. } = &request.input;
+        let exchange = self.begin_exchange(&request, RequestMethod::Put, bucket, key)?;
+        let (key, id) = (request.input.key, request.input.upload_id);
+        let store_object = move |exchange: &mut Exchange| {
+            let data = exchange.state.uploads.lock().complete_upload(&id)?;
+            let input = PutObjectInput {
+                key,
+                ..PutObjectInput::default()
+            };
+            exchange.put_object(input, data)
+        };
+        Ok(S3Response::new(CompleteMultipartUploadOutput {
+            e_tag: exchange.run_operation(store_object).await?.e_tag,
+            ..CompleteMultipartUploadOutput::default()
+        }))
+    }
+
+    async fn abort_multipart_upload(
+        &self,
+        request: S3Request<AbortMultipartUploadInput>,
+    ) -> S3Result<S3Response<AbortMultipartUploadOutput>> {
+        (self.0.uploads.lock()).remove_upload(&request.input.upload_id)?;
+        Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 
     async fn get_object(

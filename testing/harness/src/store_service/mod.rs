@@ -6,6 +6,7 @@
 mod faults;
 mod handler;
 mod latency;
+mod multipart;
 mod objects;
 mod record;
 mod router;
@@ -161,6 +162,11 @@ impl StoreService {
     /// Returns how many records were lost because [`Self::take_records`] was called too rarely.
     pub fn get_dropped_record_count(&self) -> u64 {
         self.state.log.lock().dropped_count
+    }
+
+    /// Returns how many multipart uploads are neither complete nor aborted.
+    pub fn get_upload_count(&self) -> usize {
+        self.state.uploads.lock().get_upload_count()
     }
 
     /// Lists the objects whose key starts with `prefix`, without a fault or a record.

@@ -10,6 +10,7 @@ mod fixture;
 mod garbage;
 mod history;
 mod identity;
+mod large_archive;
 mod objects;
 mod partials;
 mod pruning;
