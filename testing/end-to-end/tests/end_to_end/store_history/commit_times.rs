@@ -390,7 +390,7 @@ async fn preview_through_lagging_replica() -> Option<u64> {
 
 #[tokio::test]
 async fn subsecond_lag_of_a_creators_clock_adds_no_later_byte_to_an_answer() {
-    let (_cluster, client, _) = start_log_nodes(&[]).await;
+    let (cluster, client, _) = start_log_nodes(&[]).await;
     let log = create_log(&client, ConsumerSpec::NONE, SEGMENT_BYTES).await;
     let (writer, mut earlier_lsn) = (client.open_writer(log.timeline).await.unwrap(), Lsn(0));
     // Only replicas that date the append within 0.9 s seem to confirm that clock.
@@ -404,8 +404,7 @@ async fn subsecond_lag_of_a_creators_clock_adds_no_later_byte_to_an_answer() {
             .as_millis();
         let child = create_child_with_clock(&client, log.timeline, unix_millis as u64).await;
         take_quiet_time().await;
-        let answer = client.find_lsn(child, time).await.unwrap();
-        assert!(answer.lsn <= earlier_lsn, "{answer:?}");
+        expect_lsn(&cluster, child, time, earlier_lsn).await;
         earlier_lsn = lsn;
     }
 }
