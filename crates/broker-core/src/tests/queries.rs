@@ -1,5 +1,7 @@
 //! Subscribers of idle timelines, on which nodes publish only when asked.
 
+use std::collections::BTreeSet;
+
 use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::{Lsn, Membership, NodeId, TenantId};
 
@@ -97,7 +99,7 @@ fn count_received_queries(subscription_count: u128, delay_millis: u64) -> usize 
         network.clients[observer].state.subscribe_timeline(timeline);
     }
     network.run_millis(delay_millis);
-    network.clients[0].state.take_queries().len()
+    BTreeSet::from_iter(network.clients[0].state.take_queries()).len()
 }
 
 #[test]

@@ -147,11 +147,17 @@ async fn upload_of_a_node_that_missed_the_retirement_does_not_count() {
     tokio::time::advance(MAX_IDENTITY_AGE + Duration::from_secs(1)).await;
     tokio::time::resume();
     upload(&paused).await.unwrap();
+    let has_segment = |prefix| {
+        let key = format!("{prefix}/segments/{TIMELINE}/{:020}", 1);
+        !fixture.service.list_objects(&key).is_empty()
+    };
+    assert!(has_segment("old") && !has_segment("new"));
     let error = paused.confirm_identity().await.unwrap_err();
     assert!(error.to_string().contains("is retired"), "{error}");
     assert!(paused.get_suspension().take_check_request());
     upload(&successor).await.unwrap();
     successor.confirm_identity().await.unwrap();
+    assert!(has_segment("new"));
 }
 
 #[tokio::test]
