@@ -129,19 +129,23 @@ async fn corrupt_block_is_repaired_from_a_peer_without_a_new_generation() {
     let name = NodeName::LogNode(NODE);
     cluster.stop_node(name).await.unwrap();
     cluster.start_node(name).await.unwrap();
-    corrupt_block(&cluster, &content);
-
-    wait_until("the replica serves its log again", async || {
-        let reader = client.get_reader();
-        let reply = reader.read_replica(NODE, TIMELINE, Lsn(0), u64::MAX).await;
-        reply.is_ok_and(|reply| {
-            assert!(reply.data == content, "the replica served a wrong byte");
-            true
+    // The node may be copying the block to a run, which then replaces the damaged copy.
+    wait_until("a repair is counted", async || {
+        corrupt_block(&cluster, &content);
+        wait_until("the replica serves its log again", async || {
+            let reader = client.get_reader();
+            let reply = reader.read_replica(NODE, TIMELINE, Lsn(0), u64::MAX).await;
+            reply.is_ok_and(|reply| {
+                assert!(reply.data == content, "the replica served a wrong byte");
+                true
+            })
         })
-    })
-    .await;
-    wait_until("the repair is counted", async || {
-        fetch_metric(&cluster, NODE, "block_repairs_total").await > 0.0
+        .await;
+        let count = wait_until("the repair is counted", async || {
+            fetch_metric(&cluster, NODE, "block_repairs_total").await > 0.0
+        });
+        let timeout = std::time::Duration::from_secs(10);
+        tokio::time::timeout(timeout, count).await.is_ok()
     })
     .await;
     assert_eq!(fetch_metric(&cluster, NODE, "corruptions_total").await, 0.0);
