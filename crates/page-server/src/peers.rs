@@ -346,7 +346,7 @@ async fn probe_store(
         _ => false,
     };
     if has_written_run {
-        (shared.write_outcomes.lock()).push(WriteOutcome::RunProbeSuccess);
+        (shared.write_outcomes.lock()).push((None, WriteOutcome::RunProbeSuccess));
     }
     StoreProbe {
         is_writable: write.is_ok(),

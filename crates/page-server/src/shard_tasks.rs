@@ -413,7 +413,7 @@ impl WriteContext for Worker {
     }
 
     fn report_write(&self, outcome: WriteOutcome) {
-        self.shared.write_outcomes.lock().push(outcome);
+        (self.shared.write_outcomes.lock()).push((Some(self.id.shard), outcome));
     }
 
     fn report_latency(&self, duration: Duration) {

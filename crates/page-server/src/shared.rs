@@ -56,7 +56,7 @@ pub(crate) struct Shared {
     /// See [`walbroker_page_core::PeerMonitor::has_slow_peer`].
     pub(crate) has_slow_peer: AtomicBool,
     /// The attempts that have ended since the event loop's last tick.
-    pub(crate) write_outcomes: Mutex<Vec<WriteOutcome>>,
+    pub(crate) write_outcomes: Mutex<Vec<(Option<ShardId>, WriteOutcome)>>,
     /// See [`walbroker_page_core::ProbeRound::writes`].
     pub(crate) write_status: Mutex<WriteStatus>,
     /// The peers that answered the last probes.

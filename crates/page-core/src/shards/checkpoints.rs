@@ -119,9 +119,17 @@ impl<V: CheckpointView> ShardTable<V> {
         }
     }
 
-    /// Records an attempt to write a part or a manifest of any shard.
-    pub fn handle_write_outcome(&mut self, now: Instant, outcome: WriteOutcome) {
+    /// Records an attempt to write a part or a manifest of `shard`, or a probe.
+    pub fn handle_write_outcome(
+        &mut self,
+        now: Instant,
+        shard: Option<ShardId>,
+        outcome: WriteOutcome,
+    ) {
         self.write_progress.record_outcome(now, outcome);
+        if let Some(slot) = shard.and_then(|shard| self.slots.get_mut(&shard)) {
+            slot.write_progress.record_outcome(now, outcome);
+        }
     }
 
     /// Returns what the claims and the recorded writes show about this server's access to the store.
@@ -133,20 +141,35 @@ impl<V: CheckpointView> ShardTable<V> {
     }
 
     /// Slows the writers while they are faster than the store, if possible before a pause delays their reads.
-    /// Slower writers would not end an outage.
+    /// Slower writers would end neither an outage nor the pause of a shard whose own writes keep failing.
     pub(super) fn apply_backpressure(&mut self) {
-        let pending_duration = self.replay.get_pending_duration(self.now);
+        let (now, replay) = (self.now, &self.replay);
+        let find_working_duration = |shard| {
+            let slot = self.slots.get(&shard).filter(|slot| slot.view.is_some())?;
+            let duration = now - replay.find_checkpoint_start(shard).unwrap_or(now);
+            (!slot.write_progress.get_status(now, duration).is_failing).then_some(duration)
+        };
+        let durations = self.slots.keys().copied().filter_map(find_working_duration);
         let forecast = &mut self.memory_forecast;
-        forecast.record_growth(self.now, self.replay.get_added_bytes());
-        forecast.record_pauses(self.replay.iter_paused_shards());
-        let is_behind = forecast.poll_signal(self.replay.find_scarce_memory(), pending_duration);
-        if is_behind && self.write_progress.is_advancing(self.now, pending_duration) {
+        forecast.record_growth(now, replay.get_added_bytes());
+        forecast.record_pauses(
+            (replay.iter_paused_shards()).filter(|&shard| find_working_duration(shard).is_some()),
+        );
+        let is_behind = forecast.poll_signal(
+            replay.find_scarce_memory(),
+            durations.max().unwrap_or_default(),
+        );
+        if is_behind
+            && self
+                .write_progress
+                .is_advancing(now, replay.get_pending_duration(now))
+        {
             self.commands.push(ShardCommand::SignalBacklog);
         }
     }
 
     pub(super) fn handle_commit(&mut self, shard: ShardId, claim: u64, view: V) {
-        self.handle_write_outcome(self.now, WriteOutcome::Success);
+        self.handle_write_outcome(self.now, Some(shard), WriteOutcome::Success);
         if let Some(start_time) = self.replay.find_checkpoint_start(shard) {
             self.memory_forecast.record_commit(self.now, start_time);
         }

@@ -10,7 +10,8 @@ use super::pacing::RoleChange;
 use super::rebuild::Rebuild;
 use super::suspension::Suspension;
 use super::{
-    CheckpointRequest, CheckpointView, Role, ShardCommand, ShardTable, StoreTask, TaskEvent, TaskId,
+    CheckpointRequest, CheckpointView, Role, ShardCommand, ShardTable, StoreTask, TaskEvent,
+    TaskId, WriteProgress,
 };
 use crate::PageServerEvent;
 use crate::handover::may_claim_shard;
@@ -57,6 +58,8 @@ pub(super) struct Slot<V> {
     pub(super) suspension: Option<Suspension>,
     pub(super) rebuild: Rebuild,
     pub(super) final_checkpoint: CheckpointRequest,
+    /// Of this shard's writes alone.
+    pub(super) write_progress: WriteProgress,
     /// When a load or a claim first failed since the last claim, or the last load as a follower.
     pub(super) failure_time: Option<Instant>,
     /// The last [`TaskEvent::Damaged`] since a load or a verification has succeeded.
@@ -83,6 +86,7 @@ impl<V: CheckpointView> Slot<V> {
             suspension: None,
             rebuild: Rebuild::None,
             final_checkpoint: CheckpointRequest::default(),
+            write_progress: WriteProgress::default(),
             failure_time: None,
             damage: None,
             poll_time: Instant::ZERO,

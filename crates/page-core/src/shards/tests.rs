@@ -173,7 +173,9 @@ fn old_checkpoint_slows_the_writers_and_is_no_failure_while_any_write_succeeds()
     let mut run_second = |outcome| {
         fleet.advance_time(Duration::from_secs(1));
         let now = fleet.now;
-        fleet.servers[0].table.handle_write_outcome(now, outcome);
+        fleet.servers[0]
+            .table
+            .handle_write_outcome(now, None, outcome);
         fleet.handle_tick(0);
         let server = &mut fleet.servers[0];
         let has_signalled = std::mem::take(&mut server.has_signalled_backlog);
@@ -189,6 +191,39 @@ fn old_checkpoint_slows_the_writers_and_is_no_failure_while_any_write_succeeds()
     assert_eq!(run_second(WriteOutcome::RunProbeSuccess), (false, false));
     assert_eq!(run_second(WriteOutcome::ManifestFailure), (false, true));
     assert_eq!(run_second(WriteOutcome::Success), (true, false));
+}
+
+#[test]
+fn shard_whose_own_writes_keep_failing_slows_no_writer_while_other_writes_succeed() {
+    let mut fleet = Fleet::new(true);
+    (0..PAGE_COUNT).for_each(|number| fleet.append_update(number, 0, &[1; 8000]));
+    fleet.deliver_bytes(0, usize::MAX);
+    let mut run_second = |outcome| {
+        fleet.advance_time(Duration::from_secs(1));
+        let (now, table) = (fleet.now, &mut fleet.servers[0].table);
+        table.handle_write_outcome(now, Some(fleet.shard), outcome);
+        table.handle_write_outcome(now, Some(ShardId(1)), WriteOutcome::Success);
+        fleet.handle_tick(0);
+        assert!(fleet.servers[0].is_paused);
+        std::mem::take(&mut fleet.servers[0].has_signalled_backlog)
+    };
+    for _ in 0..2 {
+        assert!(run_second(WriteOutcome::Success));
+        let signals = [(); 30].map(|()| run_second(WriteOutcome::RunFailure));
+        assert_eq!(signals, std::array::from_fn(|index| index < 9));
+    }
+}
+
+#[test]
+fn small_checkpoint_slows_no_writer() {
+    let mut fleet = Fleet::new(true);
+    (0..8).for_each(|number| fleet.append_update(number, 0, &[1; 8000]));
+    fleet.deliver_bytes(0, usize::MAX);
+    for _ in 0..60 {
+        fleet.advance_time(Duration::from_millis(50));
+        fleet.handle_tick(0);
+    }
+    assert!(!fleet.servers[0].has_signalled_backlog && !fleet.servers[0].is_paused);
 }
 
 #[test]

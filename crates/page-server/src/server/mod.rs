@@ -332,8 +332,9 @@ impl Server {
         self.shared.context.liveness.record_tick();
         self.applied_log.flush_ranges();
         self.expire_reads();
-        for outcome in self.shared.write_outcomes.lock().drain(..) {
-            self.shards.handle_write_outcome(self.clock.now(), outcome);
+        for (shard, outcome) in self.shared.write_outcomes.lock().drain(..) {
+            self.shards
+                .handle_write_outcome(self.clock.now(), shard, outcome);
         }
         (self.shards).handle_tick(self.clock.now(), self.consumer.get_retention_limits());
         self.answer_checkpoint_waiters();
