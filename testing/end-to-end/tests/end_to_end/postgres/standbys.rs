@@ -11,6 +11,11 @@ use super::operations::*;
 use super::promotions::count_rows;
 use crate::support::{expect_failure, wait_until};
 
+/// A standby logs its wait only after a round that was shorter than `wal_retrieve_retry_interval`.
+fn has_exhausted_wal(log: &str) -> bool {
+    log.contains("waiting for WAL") || log.matches("could not connect to the primary").count() >= 2
+}
+
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn streaming_standby_follows_a_promotion_beyond_the_sealed_end() {
@@ -31,9 +36,7 @@ async fn streaming_standby_follows_a_promotion_beyond_the_sealed_end() {
         let (_, tail) = log
             .split_once("new target timeline is 2")
             .unwrap_or_default();
-        // It logs the wait only after a round that was shorter than `wal_retrieve_retry_interval`.
-        let has_full_round = tail.matches("could not connect to the primary").count() >= 2;
-        tail.contains("waiting for WAL") || has_full_round || tail.contains("shut down")
+        has_exhausted_wal(tail) || tail.contains("shut down")
     })
     .await;
     fixture.attach_primary(first, &timeline).await;
@@ -211,7 +214,7 @@ async fn restart_standby_with_abandoned_wal(
     let log_bytes = read_server_log(&second).len();
     second.start_server().await.unwrap();
     wait_until("the standby has replayed its own WAL", async || {
-        read_server_log(&second)[log_bytes..].contains("waiting for WAL")
+        has_exhausted_wal(&read_server_log(&second)[log_bytes..])
     })
     .await;
     assert_eq!(count_rows(&second).await, "102");
