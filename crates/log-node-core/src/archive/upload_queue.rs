@@ -399,6 +399,11 @@ impl UploadQueue {
     /// allows each timeline one waiting segment, and those of many timelines can take minutes.
     pub(crate) fn compute_append_rate(&self, now: Instant) -> Option<f64> {
         self.limit?;
+        // Many quick uploads are limited by their number, so the bytes of other timelines do not delay them.
+        if 2 * self.active.len() > self.max_active_count && 2 * self.mean_duration < TARGET_DURATION
+        {
+            return None;
+        }
         let upload_rate = self.estimate_upload_rate(now);
         let (mut waiting_bytes, mut commit_time) = (0, now);
         for upload in &self.waiting {
@@ -664,6 +669,32 @@ mod tests {
                 );
                 expected.inspect(|&id| start_upload(&mut queue, seconds, id));
             }
+        }
+    }
+
+    #[test]
+    fn backlog_of_small_segments_limits_all_appends_only_on_a_slow_link() {
+        for (millis, is_limit_expected) in [(200, false), (3000, true)] {
+            let mut queue = UploadQueue::new(TRANSFER_BYTES, MAX_UPLOAD_COUNT);
+            let waiting = WaitingUpload {
+                byte_count: 4096,
+                ..FIRST_FOLLOWING
+            };
+            let (timeline, mut now) = (waiting.timeline, Instant::ZERO);
+            queue.push_upload(waiting);
+            for _ in 0..100 {
+                let finished = Vec::from_iter(queue.active.keys().map(|key| key.1));
+                now = now + Duration::from_millis(millis);
+                (finished.into_iter()).for_each(|it| queue.finish_upload(now, timeline, it, false));
+                while queue.pop_admissible(now).is_some() {
+                    let segment = SegmentIndex(queue.active.len() as u64);
+                    queue.start_upload(now, timeline, segment, waiting.byte_count, false);
+                    queue.push_upload(waiting);
+                }
+            }
+            queue.update_limit(now, vec![100 << 20]);
+            assert!(queue.is_limit_exceeded());
+            assert_eq!(queue.compute_append_rate(now).is_some(), is_limit_expected);
         }
     }
 
