@@ -312,6 +312,26 @@ mod tests {
     }
 
     #[test]
+    fn view_follows_a_selected_name_to_its_next_timeline() {
+        // The name moves before or after the client has its first answer.
+        for is_answered in [false, true] {
+            let mut catalog = build_lineages();
+            put_database(&mut catalog, "shop", build_id(1, 1), None).unwrap();
+            let mut view = CatalogView::new(&catalog, None);
+            assert!(view.select_database("shop"));
+            let mut batches = Vec::from_iter(is_answered.then(|| view.take_batch(true).unwrap()));
+            for number in [1, 2] {
+                put_database(&mut catalog, "shop", build_id(1, number), Some("a")).unwrap();
+                view.advance_source(&catalog);
+            }
+            batches.extend(view.take_batch(true));
+            let mut visible = Catalog::new(catalog.get_cluster_id());
+            visible.apply_batches(&batches).unwrap();
+            assert_eq!(list_entries(&visible), [("shop", build_id(1, 2))]);
+        }
+    }
+
+    #[test]
     fn recovery_revives_no_name_that_has_ended_with_a_later_timeline() {
         for is_named_again in [false, true] {
             let mut backup = build_lineages();

@@ -19,6 +19,8 @@ pub struct CatalogView {
     selection: Option<FxHashSet<TimelineId>>,
     /// Also selects the timeline of each present and future database that matches it.
     pool: Option<String>,
+    /// The timelines that were selected by a database's name. The view follows that name when it moves.
+    named_timelines: FxHashSet<TimelineId>,
     /// Also selects their present and future timelines.
     consumers: Vec<ConsumerSpec>,
     source: Catalog,
@@ -37,6 +39,7 @@ impl CatalogView {
             tenant,
             selection: Some(FxHashSet::default()),
             pool: None,
+            named_timelines: FxHashSet::default(),
             consumers: Vec::new(),
             source: source.clone(),
             visible: Catalog::new(source.cluster),
@@ -75,10 +78,17 @@ impl CatalogView {
         self.report_timeline(timeline, false)
     }
 
-    /// Selects the timeline of the database `name`, and returns whether the view shows it.
+    /// Selects the present and future timelines of the database `name`, and returns whether the view shows it.
     pub fn select_database(&mut self, name: &str) -> bool {
+        let timeline = self.select_current_timeline(name);
+        self.named_timelines.extend(timeline);
+        timeline.is_some()
+    }
+
+    /// Returns the timeline of the database `name`, if the view shows it.
+    fn select_current_timeline(&mut self, name: &str) -> Option<TimelineId> {
         let timeline = self.source.get_database(name).map(|entry| entry.timeline);
-        timeline.is_some_and(|id| self.is_visible(&self.source, id) && self.select_timeline(id))
+        timeline.filter(|&id| self.is_visible(&self.source, id) && self.select_timeline(id))
     }
 
     /// Selects every present and future database that is [in](super::DatabaseSpec::is_in_pool) `pool`.
@@ -89,7 +99,7 @@ impl CatalogView {
                 .iter_databases()
                 .filter(|entry| entry.is_in_pool(pool))
             {
-                self.select_database(&database.name);
+                self.select_current_timeline(&database.name);
             }
         }
     }
@@ -232,13 +242,19 @@ impl CatalogView {
             if is_selected {
                 self.report_timeline(timeline, was_visible);
             }
+            // Otherwise the client would take a name that has moved for an unknown one.
+            if self.named_timelines.remove(&timeline)
+                && let Some(database) = previous.find_database(timeline)
+            {
+                self.select_database(&database.name);
+            }
         }
         if let Some(pool) = self.pool.clone() {
             let changes = source.list_database_changes(&previous).into_iter();
             for database in
                 changes.filter_map(|(_, entry)| entry.filter(|entry| entry.is_in_pool(&pool)))
             {
-                self.select_database(&database.name);
+                self.select_current_timeline(&database.name);
             }
         }
     }

@@ -12,18 +12,13 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     target: TimelineArguments,
     /// Expire the whole segments below this LSN, as far as the consumer, holds and branches permit
-    #[arg(long, value_name = "LSN", value_parser = parse_lsn)]
+    #[arg(long, value_name = "LSN")]
     before_lsn: Lsn,
     /// Print what would expire, and change nothing
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
     gateways: GatewayAddresses,
-}
-
-fn parse_lsn(text: &str) -> Result<Lsn, &'static str> {
-    (text.parse())
-        .map_err(|_| "expected a decimal LSN, as `postgres list --json` prints for a database")
 }
 
 pub(super) async fn expire_log(arguments: Arguments) -> anyhow::Result<()> {
