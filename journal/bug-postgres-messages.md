@@ -1,4 +1,4 @@
-# Seven answers of the PostgreSQL commands misled
+# Six answers of the PostgreSQL commands misled
 
 **Found by.** A model tester who followed the documents as a new user.
 
@@ -10,7 +10,6 @@
 | `restore-wal` as another consumer | Waited for its timeout, and reported no quorum | Names the consumer |
 | `restore-wal` at the end of the log | Printed `error:` in each successful recovery | Prints the answer alone |
 | `record-backup` with a file | Reported a path below that file | Asks for the directory |
-| `timeline` and `retention` with a database's name or LSN | Reported only the syntax | Point to `postgres list --json` |
 
 **Cost.** None.
 

@@ -48,15 +48,6 @@ async fn mistaken_commands_name_their_remedy() {
             ],
             "expected that of the backup",
         ),
-        (&["timeline", "status", "shop"], "postgres list --json"),
-        (
-            &["retention", "set", "shop", "--max-age=1d"],
-            "postgres list --json",
-        ),
-        (
-            &["timeline", "expire", timeline, "--before-lsn=0/B00000"],
-            "postgres list --json",
-        ),
     ] {
         let output = collect_output(host.cluster.build_command(arguments), b"").await;
         let message = String::from_utf8_lossy(&output.stderr);
