@@ -143,6 +143,6 @@ unsafe fn admit_standby() {
             );
         }
         install_exit_hook();
+        register_connection();
     }
-    register_connection();
 }

@@ -4,9 +4,12 @@
 //! lock also ends when its process crashes.
 
 use std::ffi::c_int;
+use std::ptr::null_mut;
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::ffi::{self, report_message};
+use crate::shared_state::get_shared_state;
 
 static LOCK_FILE: OnceLock<c_int> = OnceLock::new();
 
@@ -26,8 +29,38 @@ pub(crate) unsafe fn create_lock_file() {
 }
 
 /// Marks this process as a connection of walbroker, until it exits.
-pub(crate) fn register_connection() {
+pub(crate) unsafe fn register_connection() {
     run_lock_command(libc::F_SETLK, libc::F_RDLCK);
+    // It is null during the login. Ingestion runs `SHOW` before each stream, which is a transaction too.
+    let own_entry = unsafe { ffi::MyWalSnd };
+    for entry in &get_shared_state().sender_entries {
+        match entry.compare_exchange(null_mut(), own_entry, Relaxed, Relaxed) {
+            Err(other_entry) if other_entry != own_entry => {}
+            _ => break,
+        }
+    }
+}
+
+/// Returns whether walbroker receives earlier WAL. `wal_sender_timeout` ends that if its process freezes.
+pub(crate) unsafe fn is_catching_up() -> bool {
+    (get_shared_state().sender_entries.iter()).any(|entry| unsafe {
+        let entry = entry.load(Relaxed);
+        !entry.is_null()
+            && matches!(
+                entry.read_volatile(),
+                ffi::WalSender {
+                    pid: 1..,
+                    state: ffi::WALSNDSTATE_CATCHUP
+                }
+            )
+    })
+}
+
+/// Must run whenever the postmaster creates its shared memory.
+pub(crate) fn clear_sender_entries() {
+    for entry in &get_shared_state().sender_entries {
+        entry.store(null_mut(), Relaxed);
+    }
 }
 
 pub(crate) fn has_connection() -> bool {

@@ -120,6 +120,16 @@ pub(crate) struct WalSenderControl {
     pub(crate) confirmed_flush_lsn: u64,
 }
 
+/// The start of `WalSnd`, an entry in shared memory.
+#[repr(C)]
+pub(crate) struct WalSender {
+    /// Zero if the entry is free.
+    pub(crate) pid: libc::pid_t,
+    pub(crate) state: c_int,
+}
+
+pub(crate) const WALSNDSTATE_CATCHUP: c_int = 2;
+
 /// Any entry of `WalReceiverFunctions`. Their signatures differ between versions, but each has at most six
 /// integers or pointers, which x86-64 and AArch64 pass in registers. A wrapper forwards those unread.
 pub(crate) type ReceiverFunction =
@@ -164,6 +174,7 @@ unsafe extern "C" {
     pub(crate) static mut MyLatch: Pointer;
     /// The first field of a `Port` is its socket.
     pub(crate) static mut MyProcPort: *const c_int;
+    pub(crate) static mut MyWalSnd: *mut WalSender;
     pub(crate) static mut ProcDiePending: c_int;
     pub(crate) static mut ProcLastRecPtr: u64;
     pub(crate) static mut ProcessUtility_hook: Option<ProcessUtility>;

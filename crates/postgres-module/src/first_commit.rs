@@ -12,7 +12,7 @@ use std::ptr::{null, null_mut};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::connections::has_connection;
+use crate::connections::{has_connection, is_catching_up};
 use crate::ffi::{self, report_message};
 use crate::shared_state::get_shared_state;
 
@@ -20,6 +20,7 @@ use crate::shared_state::get_shared_state;
 const DEFAULT_TIMEOUT_MILLISECONDS: c_int = 5000;
 
 /// A process that freezes before it streams keeps its connection, and the fleet may still show `stopped`.
+/// The comparison itself does not count, because its WAL has no bound.
 const MAX_PAUSE: Duration = Duration::from_secs(30);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -74,16 +75,19 @@ pub(crate) unsafe fn wait_for_walbroker(
     timeout_message: &CStr,
     timeout_hint: &CStr,
 ) {
-    let (wait_start_time, mut disconnected_time) = (Instant::now(), Duration::ZERO);
+    let (mut idle_time, mut disconnected_time) = (Duration::ZERO, Duration::ZERO);
     unsafe {
         while !is_ready() {
             require_wal_senders();
             let timeout = Duration::from_millis(TIMEOUT_MILLISECONDS as u64);
-            if disconnected_time >= timeout || wait_start_time.elapsed() >= timeout + MAX_PAUSE {
+            if disconnected_time >= timeout || idle_time >= timeout + MAX_PAUSE {
                 report_message(ffi::ERROR, timeout_message, timeout_hint);
             }
             let start_time = Instant::now();
             std::thread::sleep(POLL_INTERVAL);
+            if !is_catching_up() {
+                idle_time += start_time.elapsed();
+            }
             if !has_connection() {
                 disconnected_time += start_time.elapsed();
             }

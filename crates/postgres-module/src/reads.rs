@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crate::confirmed_shutdown::has_confirmed_shutdown;
+use crate::connections::clear_sender_entries;
 use crate::ffi::{self, List, PermissionLayout, Pointer, report_message};
 use crate::first_commit::wait_for_walbroker;
 use crate::old_slots::{IngestionSlot, list_slots};
@@ -54,6 +55,7 @@ unsafe extern "C" fn handle_start() {
     if let Some(hook) = NEXT_STARTUP_HOOK.wait() {
         unsafe { hook() };
     }
+    clear_sender_entries();
     let is_confirmed = has_only_slots_before(0) || has_confirmed_shutdown();
     let lsn = read_checkpoint_lsn().filter(|_| !is_confirmed);
     (get_shared_state().unconfirmed_checkpoint_lsn).store(lsn.unwrap_or(0), SeqCst);

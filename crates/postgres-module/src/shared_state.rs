@@ -2,9 +2,12 @@
 
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, AtomicUsize};
 
 use crate::ffi::{self, report_message};
+
+/// PostgreSQL gives each WAL sender its first free entry, so walbroker uses few different ones.
+const MAX_SENDER_COUNT: usize = 64;
 
 static STATE: OnceLock<&SharedState> = OnceLock::new();
 
@@ -18,6 +21,8 @@ pub(crate) struct SharedState {
     pub(crate) needs_start_record: AtomicBool,
     /// The LSN that walbroker must confirm before the start record's file is marked. Zero if none is due.
     pub(crate) unconfirmed_start_lsn: AtomicU64,
+    /// The entries of PostgreSQL's WAL senders that walbroker has used, from the first index on.
+    pub(crate) sender_entries: [AtomicPtr<ffi::WalSender>; MAX_SENDER_COUNT],
     /// Whether a shutdown has ended the wait of a commit.
     pub(crate) is_stopping: AtomicBool,
     /// Whether a WAL receiver awaits a gateway's answer, or has exited without it or without a login.

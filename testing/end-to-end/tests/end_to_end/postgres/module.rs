@@ -5,9 +5,12 @@ use std::process::{Output, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, kill_process};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::process::Child;
 use walbroker_harness::postgres::{LocalPostgres, read_output};
 use walbroker_local_cluster::Signal;
+use walbroker_postgres::format_lsn;
 
 use super::fixture::*;
 use super::host::Host;
@@ -220,6 +223,49 @@ async fn first_stream_timeout_pauses_for_a_limited_time_while_walbroker_is_conne
     reload_settings(primary, "walbroker.first_stream_timeout = '1h'").await;
     fixture.restart_ingest();
     assert_eq!(count_rows(&fixture.primary).await, "0");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn first_stream_timeout_pauses_for_as_long_as_walbroker_receives_earlier_wal() {
+    let (mut fixture, _backup) = start_without_ingest().await;
+    let primary = &mut fixture.primary;
+    let start_lsn = format_lsn(query_lsn(primary, "pg_current_wal_flush_lsn()").await);
+    // This exceeds the buffers of a socket.
+    query_lsn(
+        primary,
+        "pg_logical_emit_message(false, '', repeat('x', 64 << 20))",
+    )
+    .await;
+    let rules = "host replication all 127.0.0.1/32 trust\nhost all all 127.0.0.1/32 trust\n";
+    (primary.write_file("primary/pg_hba.conf", rules.as_bytes())).unwrap();
+    let settings = "walbroker.first_stream_timeout = 1\nwal_sender_timeout = 0";
+    restart_with_settings(primary, settings).await;
+
+    // Like a comparison on a slow link, this stream does not reach the end of the WAL.
+    let mut socket = TcpStream::connect(("127.0.0.1", primary.port))
+        .await
+        .unwrap();
+    let startup = "\0\x03\0\0user\0postgres\0replication\0true\0application_name\0walbroker\0walbroker.client_version\0test\0";
+    for (tag, body) in [
+        ("", startup),
+        ("Q", "SHOW wal_segment_size"),
+        ("Q", &format!("START_REPLICATION {start_lsn}")),
+    ] {
+        let length = (body.len() as u32 + 5).to_be_bytes();
+        let message = [tag.as_bytes(), &length, body.as_bytes(), b"\0"].concat();
+        socket.write_all(&message).await.unwrap();
+    }
+    let condition = "count(*) = 1 FROM pg_stat_replication WHERE state = 'catchup'";
+    primary.wait_for_condition(condition).await.unwrap();
+    let client = spawn_client(primary, &[INSERT]);
+    let condition = format!(
+        "count(*) = 1 FROM pg_stat_activity WHERE query = '{INSERT}' AND state = 'active' \
+         AND now() - query_start > '33s'"
+    );
+    primary.wait_for_condition(&condition).await.unwrap();
+    drop(socket);
+    expect_client_error(client, "has not streamed").await;
 }
 
 #[tokio::test]
