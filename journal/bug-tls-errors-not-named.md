@@ -6,7 +6,7 @@
 
 **Cause.** Only the gateway's client had a hint for a plaintext connection that the server ends. The store's cross-check discarded the errors of its calls.
 
-**Fix.** The catalog's calls add the same hint. A starting node's warning has the last error of each log node that it has asked.
+**Fix.** The catalog's calls add the same hint. A starting node's warning has the last errors of three log nodes that it has asked, and its remedy begins with `tls_directory`.
 
 **Cost.** In a fleet without TLS, the hint also follows the error of a connection that broke for another reason.
 

@@ -182,9 +182,10 @@ impl StoreGuard {
                         break;
                     }
                     let remedy = self.verifier.has_empty_disk.load(Relaxed).then_some(
-                        "start a log node that has its disk. If no disk is left, start a registered one with --replace-generation and its generation from `walbroker node list`",
+                        "if call_errors names TLS or a certificate, correct tls_directory. Otherwise start a log node that has its disk. If no disk is left, start a registered one with --replace-generation and its generation from `walbroker node list`",
                     );
-                    tracing::warn!(%error, remedy, "waiting for a log node to confirm the object store");
+                    let call_errors = self.verifier.describe_call_errors();
+                    tracing::warn!(%error, call_errors, remedy, "waiting for a log node to confirm the object store");
                     min_timeout = ROUND_TIMEOUT.min(2 * min_timeout);
                     self.refresh_verifiers().await;
                 }

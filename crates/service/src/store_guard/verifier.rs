@@ -1,5 +1,6 @@
 //! Asks log nodes to find this process's objects in their own store.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -22,7 +23,7 @@ use walbroker_core::store_verification::{
 use walbroker_core::{NodeId, TimelineId};
 use walbroker_proto::v1::object_verification_client::ObjectVerificationClient;
 use walbroker_proto::v1::{VerifyObjectRequest, VerifyObjectResponse};
-use walbroker_proto::{Identity, Transport};
+use walbroker_proto::{Identity, Transport, format_error_chain};
 use walbroker_remote_store::{CatalogClient, ObjectReference, StoreError};
 
 use super::receipts::Receipts;
@@ -74,6 +75,8 @@ pub struct ObjectVerifier {
     seed: u128,
     /// By node and address.
     clients: Mutex<FxHashMap<(NodeId, String), ObjectVerificationClient<Channel>>>,
+    /// Of each verifier whose last call has failed.
+    call_errors: Mutex<BTreeMap<NodeId, String>>,
     /// The verifiers of the last object, which are asked first.
     preferred_nodes: Mutex<Vec<NodeId>>,
     hedging: Mutex<HedgePolicy>,
@@ -110,6 +113,7 @@ impl ObjectVerifier {
             verified_counter: Mutex::default(),
             seed: rand::random(),
             clients: Mutex::default(),
+            call_errors: Mutex::default(),
             preferred_nodes: Mutex::default(),
             hedging: Mutex::new(HedgePolicy::new(HEDGE_SETTINGS)),
             clock: Clock::start(),
@@ -504,6 +508,10 @@ impl ObjectVerifier {
     ) -> Option<VerifyObjectResponse> {
         let start_time = self.clock.now();
         let response = self.get_client(spec)?.verify_object(request).await;
+        match &response {
+            Ok(_) => self.call_errors.lock().remove(&spec.id),
+            Err(status) => (self.call_errors.lock()).insert(spec.id, self.describe_failure(status)),
+        };
         let (now, mut hedging) = (self.clock.now(), self.hedging.lock());
         let Ok(response) = response else {
             hedging.record_silence(now, start_time, spec.id);
@@ -511,6 +519,21 @@ impl ObjectVerifier {
         };
         hedging.record_answer(now, start_time, spec.id, spec.id);
         Some(response.into_inner())
+    }
+
+    fn describe_failure(&self, status: &tonic::Status) -> String {
+        let source = std::error::Error::source(status);
+        let error = source.map_or_else(|| status.message().to_owned(), format_error_chain);
+        error + self.transport.find_tls_hint(status).unwrap_or_default()
+    }
+
+    /// Returns the errors of the first few verifiers whose last call has failed.
+    pub(super) fn describe_call_errors(&self) -> Option<String> {
+        let errors = self.call_errors.lock();
+        let entries = errors.iter().take(MIN_VERIFIER_COUNT as usize);
+        let texts =
+            Vec::from_iter(entries.map(|(node, error)| format!("log node {node}: {error}")));
+        (!texts.is_empty()).then(|| texts.join("; "))
     }
 
     fn get_client(&self, spec: &NodeSpec) -> Option<ObjectVerificationClient<Channel>> {

@@ -608,6 +608,35 @@ async fn client_without_tls_is_told_to_set_its_directory() {
 }
 
 #[tokio::test]
+async fn starting_node_names_the_tls_errors_of_its_peers() {
+    let (mut cluster, _admin) = start_cluster(false).await;
+    let directory = tempfile::tempdir().unwrap();
+    let authority = walbroker_proto::CertificateAuthority::open(directory.path()).unwrap();
+    let validity = std::time::Duration::from_hours(24);
+    let foreign_directory = authority.issue_certificate(Identity::LogNode(NodeId(4)), validity);
+    for (id, tls_directory, expected_error) in [
+        (
+            4,
+            Some(foreign_directory.unwrap()),
+            "invalid peer certificate",
+        ),
+        (5, None, "If it requires TLS, set --tls-directory"),
+    ] {
+        let node = (cluster.add_node(NodeName::LogNode(NodeId(id)), "new-rack")).unwrap();
+        node.tls_directory = tls_directory;
+        node.start_process().unwrap();
+        wait_until("the node's warning names the error", async || {
+            let log = fs::read_to_string(&node.log_path).unwrap();
+            (log.lines()).any(|line| {
+                line.contains("waiting for a log node to confirm") && line.contains(expected_error)
+            })
+        })
+        .await;
+        node.kill_process().unwrap();
+    }
+}
+
+#[tokio::test]
 async fn nodes_refuse_to_listen_beyond_loopback_without_tls() {
     let mut cluster = TestCluster::create(|_| {}).await;
     for node in cluster.iter_nodes_mut() {
