@@ -1,7 +1,7 @@
 //! The messages of a broker session.
 
 use walbroker_core::progress::{NodeLoad, Reporter};
-use walbroker_core::{ClusterId, NodeId, TenantId, TimelineId};
+use walbroker_core::{ClusterId, Lsn, NodeId, TenantId, TimelineId};
 
 use super::Rows;
 
@@ -32,6 +32,8 @@ pub struct Registration {
     pub tenant: Option<TenantId>,
     /// Set by a replica whose timeline has no consumer.
     pub has_no_consumer: bool,
+    /// Where the own bytes of a replica's timeline begin.
+    pub fork_lsn: Lsn,
 }
 
 /// A batch from a client. The broker applies the fields in their declared order.

@@ -122,6 +122,8 @@ pub struct ReportView {
     pub is_stale: bool,
     /// Whether the publisher is a replica that has registered the timeline without a consumer.
     pub has_no_consumer: bool,
+    /// Where the timeline's own bytes begin, if a replica has registered that. Otherwise zero.
+    pub fork_lsn: Lsn,
 }
 
 /// A byte count by which timelines are ranked.
@@ -171,10 +173,18 @@ impl TimelineView {
             let positions = self.iter_progress(role).map(get_lsn);
             positions.max().unwrap_or_default()
         };
+        // The other positions of a branch start at the segment of its fork.
+        let fork_lsn = self
+            .reports
+            .iter()
+            .map(|view| view.fork_lsn)
+            .max()
+            .unwrap_or_default();
         let reached_lsn = match metric {
             LagMetric::Retained => {
                 let replicas = self.iter_progress(NodeRole::LogNode);
-                let sizes = replicas.map(|progress| progress.flush_lsn - progress.start_lsn);
+                let sizes =
+                    replicas.map(|progress| progress.flush_lsn - progress.start_lsn.max(fork_lsn));
                 return sizes.max().unwrap_or_default();
             }
             LagMetric::Upload => get_maximum(NodeRole::LogNode, |progress| progress.uploaded_lsn),
@@ -184,7 +194,7 @@ impl TimelineView {
                 get_maximum(NodeRole::LogNode, |progress| progress.page_durable_lsn),
             ),
         };
-        get_maximum(NodeRole::LogNode, |progress| progress.commit_lsn) - reached_lsn
+        get_maximum(NodeRole::LogNode, |progress| progress.commit_lsn) - reached_lsn.max(fork_lsn)
     }
 
     fn iter_progress(&self, role: NodeRole) -> impl Iterator<Item = &Progress> {

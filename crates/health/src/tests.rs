@@ -191,6 +191,7 @@ fn census_does_not_mistake_a_new_timeline_for_a_lost_quorum() {
         age: Duration::ZERO,
         is_stale: false,
         has_no_consumer: false,
+        fork_lsn: Default::default(),
     };
     for (reports, expected) in [(&[(1, true)][..], 0), (&[(1, true), (2, false)], 1)] {
         let (mut health, mut census) = (health.clone(), health.start_census(&board).unwrap());

@@ -144,8 +144,8 @@ pub enum Action {
     /// Look for a newer catalog now.
     RefreshCatalog,
     /// Subscribe to the timeline at the broker. It precedes every `PublishProgress`, and is repeated
-    /// when the consumer changes.
-    RegisterTimeline(TimelineId, TenantId, ConsumerSpec),
+    /// when the consumer changes. The LSN is the timeline's `start_lsn`.
+    RegisterTimeline(TimelineId, TenantId, ConsumerSpec, Lsn),
     UnregisterTimeline(TimelineId),
     PublishProgress(TimelineId, Progress),
     PublishLoad(NodeLoad),

@@ -472,9 +472,9 @@ impl EventLoop {
                     .limit_slow_frames();
             }
             Action::RefreshCatalog => self.catalog.request_refresh(),
-            Action::RegisterTimeline(timeline, tenant, consumer) => {
-                self.progress.register_replica(timeline, tenant, consumer)
-            }
+            Action::RegisterTimeline(timeline, tenant, consumer, fork_lsn) => self
+                .progress
+                .register_replica(timeline, tenant, consumer, fork_lsn),
             Action::UnregisterTimeline(timeline) => {
                 // A waiting report must not be published for a later replica of the timeline.
                 self.publish_progress();

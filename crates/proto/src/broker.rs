@@ -181,6 +181,7 @@ impl From<ClientMessage> for v1::BrokerSessionRequest {
             is_publisher: item.is_publisher,
             tenant: item.tenant.map(|tenant| tenant.0),
             has_no_consumer: item.has_no_consumer,
+            fork_lsn: item.fork_lsn.0,
         };
         Self {
             hello: None,
@@ -206,6 +207,7 @@ impl TryFrom<v1::BrokerSessionRequest> for ClientMessage {
                 is_publisher: item.is_publisher,
                 tenant: item.tenant.map(TenantId),
                 has_no_consumer: item.has_no_consumer,
+                fork_lsn: Lsn(item.fork_lsn),
             })
         });
         Ok(Self {

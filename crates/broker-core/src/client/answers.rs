@@ -51,7 +51,7 @@ impl ClientState {
         if self.handles.contains_key(&timeline) {
             return;
         }
-        self.register_replica(timeline, spec.tenant, spec.consumer);
+        self.register_replica(timeline, spec.tenant, spec.consumer, spec.start_lsn);
         self.publish_progress(timeline, progress);
         let expiry_time = now + ANSWER_LIFETIME;
         self.timelines[self.handles[&timeline] as usize].expiry_time = Some(expiry_time);

@@ -194,6 +194,7 @@ impl Link {
                 is_publisher: timeline.is_publisher,
                 tenant: timeline.tenant,
                 has_no_consumer: timeline.has_no_consumer,
+                fork_lsn: timeline.fork_lsn,
             });
         }
         // A key cannot address a higher handle, and the broker refuses its registration.

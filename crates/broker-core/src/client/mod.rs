@@ -12,7 +12,7 @@ use slab::Slab;
 use walbroker_catalog::ConsumerSpec;
 use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::progress::{NodeLoad, Progress, Report};
-use walbroker_core::{Instant, TenantId, TimelineId};
+use walbroker_core::{Instant, Lsn, TenantId, TimelineId};
 
 use self::answers::Answers;
 use self::inbox::Inbox;
@@ -31,6 +31,7 @@ struct Timeline {
     is_publisher: bool,
     tenant: Option<TenantId>,
     has_no_consumer: bool,
+    fork_lsn: Lsn,
     latest: Option<Version>,
     /// Set while the registration only answers a query.
     expiry_time: Option<Instant>,
@@ -102,11 +103,13 @@ impl ClientState {
         timeline: TimelineId,
         tenant: TenantId,
         consumer: ConsumerSpec,
+        fork_lsn: Lsn,
     ) {
         self.register_timeline(timeline, Some(tenant));
         let (handle, has_no_consumer) = (self.handles[&timeline], consumer == ConsumerSpec::NONE);
         let entry = &mut self.timelines[handle as usize];
-        if std::mem::replace(&mut entry.has_no_consumer, has_no_consumer) != has_no_consumer {
+        if (entry.has_no_consumer, entry.fork_lsn) != (has_no_consumer, fork_lsn) {
+            (entry.has_no_consumer, entry.fork_lsn) = (has_no_consumer, fork_lsn);
             self.reset_handle(handle);
         }
     }
@@ -119,6 +122,7 @@ impl ClientState {
                 is_publisher: false,
                 tenant: None,
                 has_no_consumer: false,
+                fork_lsn: Lsn(0),
                 latest: None,
                 expiry_time: None,
             }) as u32;

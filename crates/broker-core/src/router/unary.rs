@@ -111,6 +111,7 @@ impl Router {
             is_publisher: true,
             tenant: None,
             has_no_consumer: false,
+            fork_lsn: Default::default(),
         };
         let result = self.add_registration(id.index, &registration);
         if result.is_err() && (handle as usize) < self.table.get_handle_count(id.index) {

@@ -158,6 +158,7 @@ impl Router {
             age: stored.get_age(now),
             is_stale: self.get_silence(now, stored.session) >= REPORT_STALE_TIMEOUT,
             has_no_consumer: stored.has_no_consumer(),
+            fork_lsn: stored.get_fork_lsn(),
         })
     }
 

@@ -233,6 +233,7 @@ fn high_handle_of_one_tenant_leaves_registrations_for_another() {
             is_publisher: false,
             tenant,
             has_no_consumer: false,
+            fork_lsn: Default::default(),
         });
         let message = ClientMessage {
             registrations: registrations.collect(),

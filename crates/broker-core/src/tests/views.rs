@@ -112,7 +112,7 @@ fn timeline_has_delivery_lag_only_while_it_has_a_consumer() {
     let mut network = create_fleet();
     let external = ConsumerSpec::External(NodeId(5000));
     for (consumer, expected) in [(ConsumerSpec::NONE, (0, 10)), (external, (1, 310))] {
-        (network.clients[0].state).register_replica(2.into(), TenantId(0), consumer);
+        (network.clients[0].state).register_replica(2.into(), TenantId(0), consumer, Lsn(0));
         network.run_millis(2000);
         let scan = scan_fleet(&network);
         let lag_bytes = scan

@@ -14,7 +14,7 @@ use walbroker_broker_core::ClientState;
 pub use walbroker_broker_core::{Participant, Reporter, Updates};
 use walbroker_catalog::{ConsumerSpec, TimelineSpec};
 use walbroker_core::progress::{NodeLoad, Progress};
-use walbroker_core::{Instant, TenantId, TimelineId};
+use walbroker_core::{Instant, Lsn, TenantId, TimelineId};
 use walbroker_proto::{Identity, Transport, TransportError};
 
 use self::connection::Connection;
@@ -165,8 +165,14 @@ impl ProgressClient {
 
     /// For log nodes: see [`ClientState::register_replica`].
     #[doc(hidden)]
-    pub fn register_replica(&self, timeline: TimelineId, tenant: TenantId, consumer: ConsumerSpec) {
-        self.update_state(|client| client.register_replica(timeline, tenant, consumer));
+    pub fn register_replica(
+        &self,
+        timeline: TimelineId,
+        tenant: TenantId,
+        consumer: ConsumerSpec,
+        fork_lsn: Lsn,
+    ) {
+        self.update_state(|client| client.register_replica(timeline, tenant, consumer, fork_lsn));
     }
 
     /// Subscribes to `timeline`. Its current reports arrive first, and then their changes.

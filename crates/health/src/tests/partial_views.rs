@@ -40,6 +40,7 @@ pub(super) fn create_view(reports: &[(u32, bool)]) -> TimelineView {
         age: Duration::ZERO,
         is_stale,
         has_no_consumer: false,
+        fork_lsn: Default::default(),
     };
     TimelineView {
         timeline: 1.into(),

@@ -152,7 +152,8 @@ impl Replica {
     }
 
     fn register_timeline(&self, context: &mut Context) {
-        let action = Action::RegisterTimeline(self.spec.id, self.spec.tenant, self.spec.consumer);
+        let spec = &self.spec;
+        let action = Action::RegisterTimeline(spec.id, spec.tenant, spec.consumer, spec.start_lsn);
         self.log.emit_when_durable(context, Output::Action(action));
     }
 

@@ -528,7 +528,7 @@ async fn stored_bytes_include_partial_segments_and_those_of_a_deleted_parent() {
 }
 
 #[tokio::test]
-async fn known_issue_ranking_counts_the_inherited_bytes_of_a_branch() {
+async fn ranking_counts_only_the_own_bytes_of_a_branch() {
     let fixture = Fixture::start(|settings| {
         (settings.log_node_arguments).push("--hibernation-delay=1h".into());
     })
@@ -538,10 +538,13 @@ async fn known_issue_ranking_counts_the_inherited_bytes_of_a_branch() {
     let timeline = branch["id"].as_str().unwrap();
     let writer = (fixture.client.open_writer(timeline.parse().unwrap())).await;
     writer.unwrap().append(vec![2]).await.unwrap();
-    wait_until("one own byte is a lag of 1,001", async || {
+    wait_until("one own byte is a lag of 1", async || {
         let ranking = fixture.run_command(&["timeline", "top"]).await;
-        (ranking["timelines"].as_array().unwrap().iter())
-            .any(|row| row["timeline"] == timeline && row["upload_lag_bytes"] == 1001)
+        (ranking["timelines"].as_array().unwrap().iter()).any(|row| {
+            row["timeline"] == timeline
+                && row["upload_lag_bytes"] == 1
+                && row["retained_bytes"] == 1
+        })
     })
     .await;
 }

@@ -207,10 +207,10 @@ impl LogNodeProcess {
             }
             Action::DeleteTails => {}
             Action::RefreshCatalog => self.catalog.needs_refresh = true,
-            Action::RegisterTimeline(timeline, tenant, consumer) => self
+            Action::RegisterTimeline(timeline, tenant, consumer, fork_lsn) => self
                 .progress
                 .state
-                .register_replica(timeline, tenant, consumer),
+                .register_replica(timeline, tenant, consumer, fork_lsn),
             Action::UnregisterTimeline(timeline) => {
                 match self.node.find_hibernating_progress(timeline) {
                     Some(progress) => self.published.insert(timeline, progress),

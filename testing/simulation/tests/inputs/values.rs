@@ -156,6 +156,7 @@ generate_with! { input:
         is_publisher: input.take_value(),
         tenant: input.take_value(),
         has_no_consumer: input.take_value(),
+fork_lsn: input.take_value(),
     };
 }
 

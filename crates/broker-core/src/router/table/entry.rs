@@ -53,6 +53,7 @@ pub(super) struct Entry {
 #[derive(Clone, Debug, Default)]
 pub(super) struct EntryDetails {
     start_lsn: Lsn,
+    pub(super) fork_lsn: Lsn,
     term: Term,
     lease_epoch: LeaseEpoch,
     lease_holder: NodeId,
@@ -64,7 +65,7 @@ pub(super) struct EntryDetails {
     pub(super) has_no_consumer: bool,
 }
 
-const _: () = assert!(size_of::<Entry>() == 64 && size_of::<EntryDetails>() == 40);
+const _: () = assert!(size_of::<Entry>() == 64 && size_of::<EntryDetails>() == 48);
 
 impl EntryDetails {
     pub(super) fn new(topic: u32, tenant: Option<TenantId>) -> Self {

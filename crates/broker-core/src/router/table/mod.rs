@@ -14,7 +14,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use walbroker_core::prefetch::prefetch_object;
 use walbroker_core::progress::NodeRole;
-use walbroker_core::{ClusterId, Instant, TenantId, TimelineId};
+use walbroker_core::{ClusterId, Instant, Lsn, TenantId, TimelineId};
 
 use self::entry::{Entry, EntryDetails, EntryState, Routes};
 use super::SessionError;
@@ -129,6 +129,13 @@ impl<'a> StoredReport<'a> {
 
     pub(super) fn has_no_consumer(&self) -> bool {
         self.details.has_no_consumer && self.source.role == NodeRole::LogNode
+    }
+
+    pub(super) fn get_fork_lsn(&self) -> Lsn {
+        match self.source.role {
+            NodeRole::LogNode => self.details.fork_lsn,
+            NodeRole::PageServer => Lsn(0),
+        }
     }
 
     pub(super) fn get_age(&self, now: Instant) -> std::time::Duration {
@@ -267,6 +274,7 @@ impl RoutingTable {
         table.details[handle] =
             EntryDetails::new(topic_index, table.tenant.or(registration.tenant));
         table.details[handle].has_no_consumer = registration.has_no_consumer;
+        table.details[handle].fork_lsn = registration.fork_lsn;
         table.counts.registration_count += 1;
         refresh_routes(&mut self.tables, topic);
         self.queue_snapshot(session, handle, slot_mask);
