@@ -47,3 +47,5 @@ The gap needs format level 2, and no tail object in the log. A replica that fall
 Its peers trim only with a working store, and can then confirm its segments, so that takes two outages with no answer between them.
 
 Tests: `comparison::` in the simulation, `gaps::` in the log store, `lagging_replica_commits_beside_the_only_copy_of_a_segment_and_stores_it_later`.
+
+A second gap was not attempted in 0.7.0. `KeptPrefix` would become a list in the replica's metadata, which needs a new format level, and each read plan, comparison and recovery would have to visit every entry.

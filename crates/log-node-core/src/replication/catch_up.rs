@@ -93,6 +93,8 @@ pub(crate) struct CatchUp {
     /// The lag when the last fetch started.
     pub(super) last_lag_bytes: u64,
     pub(super) expected_commit: ExpectedLsn,
+    /// The first uncommitted byte.
+    pub(super) expected_advance: ExpectedLsn,
     pub(super) expected_upload: ExpectedLsn,
 }
 
@@ -115,6 +117,7 @@ impl CatchUp {
             last_backfill: None,
             last_lag_bytes: 0,
             expected_commit: ExpectedLsn::default(),
+            expected_advance: ExpectedLsn::default(),
             expected_upload: ExpectedLsn::default(),
         }
     }

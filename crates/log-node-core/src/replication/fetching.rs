@@ -18,6 +18,8 @@ use crate::{Event, SessionId};
 
 /// A commit that the peers have not reached in this time may need this replica.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Slow peers still advance the commit in this time. Otherwise the writer may reach only one of them.
+const COMMIT_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica with at least this lag is busy.
 const MIN_BUSY_LAG_BYTES: u64 = 64 << 10;
 
@@ -96,7 +98,10 @@ impl Replica {
             Some(reconciliation) => reconciliation.has_enough_answers(),
             None => self.acceptor.end_lsn < self.get_announced_commit_lsn(),
         };
-        is_behind && !self.uploader.has_backlog() && self.has_serving_peers(context)
+        let is_stalled = self.catch_up.as_ref().is_some_and(|catch_up| {
+            (catch_up.expected_advance).is_overdue(context.now, COMMIT_STALL_TIMEOUT)
+        });
+        is_behind && !is_stalled && !self.uploader.has_backlog() && self.has_serving_peers(context)
     }
 
     /// Returns whether the peers are late with a commit or an upload.
@@ -149,6 +154,8 @@ impl Replica {
         let complete_lsn = self.spec.segment_size.round_down(commit_lsn);
         if let Some(catch_up) = &mut self.catch_up {
             (catch_up.expected_commit).update_target(context.now, commit_lsn, announced_lsn);
+            let next_lsn = announced_lsn.min(commit_lsn + 1);
+            (catch_up.expected_advance).update_target(context.now, commit_lsn, next_lsn);
             (catch_up.expected_upload).update_target(
                 context.now,
                 self.uploader.get_uploaded_lsn(),

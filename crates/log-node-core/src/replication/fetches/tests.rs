@@ -253,6 +253,31 @@ fn replica_that_a_commit_waits_for_goes_first_and_then_a_busy_one() {
 }
 
 #[test]
+fn replica_ignores_the_pauses_only_while_the_commit_does_not_advance() {
+    const LAG_BYTES: u64 = 8 << 20;
+    for is_advancing in [true, false] {
+        let mut lagging = LaggingNode::start(1, LAG_BYTES);
+        lagging.pause_micros = 2_000_000;
+        lagging.node.update_replica(1.into(), |replica, _| {
+            replica.gap.get_or_insert_default().end_lsn = Lsn(LAG_BYTES + 1000)
+        });
+        let mut copied_bytes = 0;
+        for _ in 0..40 {
+            lagging.node.update_replica(1.into(), |replica, _| {
+                replica.observed_commit.lsn.0 += u64::from(is_advancing)
+            });
+            lagging.advance_clock(Duration::from_millis(100));
+            lagging.run_sweeps();
+            copied_bytes += PEERS
+                .map(|peer| lagging.answer_fetches(peer))
+                .iter()
+                .sum::<u64>();
+        }
+        assert_eq!(copied_bytes == LAG_BYTES, !is_advancing, "{copied_bytes}");
+    }
+}
+
+#[test]
 fn deferred_fetches_become_urgent_when_a_peer_fails() {
     let timeline_count = 3 * MAX_ITERATION_COUNT;
     let mut lagging = LaggingNode::start(timeline_count, 100);
