@@ -12,7 +12,7 @@ use walbroker_remote_store::make_directory_private;
 use crate::LogNodeSettings;
 
 /// Must cover every entry that a node creates, or its directory counts as shared with others.
-fn is_own_name(name: &str) -> bool {
+pub(crate) fn is_own_name(name: &str) -> bool {
     let (stem, extension) = name.split_once('.').unwrap_or((name, ""));
     [
         "catalog",
@@ -24,6 +24,7 @@ fn is_own_name(name: &str) -> bool {
         "identity",
         "incomplete-timelines",
         "manifest",
+        "readmission",
         "registration",
         "reserve",
         "segment-digests",

@@ -79,6 +79,11 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn file_does_not_make_its_directory_count_as_shared() {
+        assert!(crate::directories::is_own_name(FILE_NAME));
+    }
+
     #[tokio::test]
     async fn confirmations_are_restored_only_for_their_node() {
         let directory = tempfile::tempdir().unwrap();
