@@ -211,6 +211,20 @@ fn truncated_or_missing_part_without_a_repairer_or_at_a_start_loses_nothing() {
 }
 
 #[test]
+fn known_issue_part_without_a_copy_gets_none_and_its_damage_leaves_the_disk_empty() {
+    let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
+    // As version 0.6.0 has written it.
+    edit_files(&fixture, |files| {
+        files.retain(|name, _| !name.ends_with(".manifest-copy"))
+    });
+    fixture.assert_verified_restart();
+    fixture.finish_compaction(Activity::Idle);
+    damage_part(&fixture, 0);
+    assert!(fixture.recover_store().has_new_corruption());
+    assert!(fixture.model.timelines.is_empty());
+}
+
+#[test]
 fn part_and_its_copy_restore_each_other_unless_one_block_is_damaged_in_both() {
     for (copy_offset, expected_count) in [(305_000, 5000), (300_000, 0)] {
         let mut fixture = create_fixture(FormatLevel::LATEST, 5000);
