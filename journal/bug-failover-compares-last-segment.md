@@ -29,6 +29,9 @@ The failover reads one more block, and waits up to 3 s for it in a store outage.
 **Third fix.** The copy was still promoted if the log at its start had expired, or in a store outage. Refusing then would have refused every standby of a primary that has run for longer than its retention.
 So the primary marks the file once ingestion has confirmed the record, which never happens on a copy. If the log cannot supply the record, `failover` requires that mark.
 
+At first only a transaction marked the file, so a model tester's idle primary stayed unmarked through a clean shutdown, and was later refused. The exit of walbroker's WAL sender now marks it too:
+`shutdown_of_an_idle_primary_marks_its_start_record`.
+
 **Its cost.** Two more syncs for each start. A standby from a backup that was taken between a start and its first stream is refused while that WAL is unreadable, as is a primary that crashed in that interval.
 
 **Open.** A copy that ran with the module of 0.6.0, or with none, has written no record. Once it has removed its own WAL, only its pages differ from a healthy standby's, and the log has no pages to compare.

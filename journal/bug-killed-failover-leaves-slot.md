@@ -6,8 +6,10 @@
 
 **Cause.** Only the failing command names `walbroker_failover_TIMELINE`, and the module's worker skips failover slots.
 
-**Fix.** That worker runs on every standby, and drops the slot once replay is on a later timeline. Gateways and `restore-wal` serve only linked timelines, so no repetition needs it then.
-A standby that streams from another server can reach an unlinked one, and keeps the slot.
+**Fix.** That worker runs on every standby, and drops the slot once replay is on a later timeline whose history file is from a gateway or `restore-wal`. Those serve only linked timelines, so no repetition needs it then.
+
+**Wrong guess.** The first fix took every timeline of a standby without another upstream for linked. A model tester restarted a promoted, unlinked server as a standby, as Patroni does. It replayed its own timeline, lost the slot,
+and could never be linked. `standby_keeps_the_slot_of_a_failover_after_its_own_unlinked_promotion` covers that.
 
 **Cost.** Each standby uses one of `max_worker_processes`, and lists its slots every second.
 

@@ -9,6 +9,8 @@
 **Fix.** `record-backup` keeps that end in a second hold, `end-of-LABEL`. It takes it from the manifest, or else from `minRecoveryPoint`. Refusing every backup without an end record was rejected:
 the operator would have to release the very backup that the recovery has used.
 
+**Wrong guess.** The end's hold first came second, so a failure in between listed the backup without it, as a model tester showed with 15 holds. It now comes first: `backup_of_a_standby_gets_both_holds_or_none`.
+
 **Cost.** Such a backup uses two of a timeline's 16 holds. One that 0.6.0 has recorded gets its second hold only if `record-backup` is repeated.
 
 **Test.** `postgres::backups::branch_is_refused_before_the_end_of_a_backup_of_a_standby`.

@@ -9,6 +9,7 @@ use std::sync::Once;
 use crate::ffi::{self, report_message};
 use crate::ownership::{format_timelines, read_file, replace_file};
 use crate::promotion::{STANDBY_SIGNAL_FILE, read_checkpoint_lsn, read_control_field};
+use crate::start_record::confirm_start_record;
 
 /// It has the server's timelines at the shutdown. A promoted server commits only once it has another.
 const FILE_NAME: &str = "walbroker_confirmed_shutdown";
@@ -21,6 +22,8 @@ pub(crate) unsafe fn install_exit_hook() {
 }
 
 unsafe extern "C" fn handle_exit(_code: c_int, _argument: usize) {
+    // An idle database may have had no transaction since the confirmation.
+    unsafe { confirm_start_record() };
     if read_control_field(ffi::CONTROL_STATE_OFFSET) == Some(ffi::DB_SHUTDOWNED.to_ne_bytes())
         && read_checkpoint_lsn().is_some_and(|lsn| lsn < unsafe { ffi::get_confirmed_lsn() })
     {

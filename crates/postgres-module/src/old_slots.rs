@@ -7,8 +7,8 @@
 use std::ffi::{CStr, CString, c_int};
 use std::{fs, io};
 
-use crate::ffi::{self, BackgroundWorker, get_setting, report_message};
-use crate::receiver::GATEWAY_USER_SUFFIX;
+use crate::ffi::{self, BackgroundWorker, report_message};
+use crate::ownership::read_history;
 
 const POLL_INTERVAL_MILLISECONDS: libc::c_long = 1000;
 /// After an error, as for a slot that is in use.
@@ -65,13 +65,10 @@ fn pad_text<const N: usize>(text: &CStr) -> Option<[u8; N]> {
 #[unsafe(export_name = "walbroker_drop_old_slots")]
 unsafe extern "C" fn drop_old_slots(_argument: usize) {
     unsafe {
-        // A standby of another server can reach a timeline that is not linked. A repetition then needs the slot.
-        let conninfo = get_setting(c"primary_conninfo").to_str().unwrap_or("?");
-        let is_linked = conninfo.is_empty() || conninfo.contains(GATEWAY_USER_SUFFIX);
         while ffi::RecoveryInProgress() {
             let mut replay_timeline = 0;
             ffi::GetXLogReplayRecPtr(&mut replay_timeline);
-            if let Some((slot_timeline, name)) = find_oldest_slot(is_linked)
+            if let Some((slot_timeline, name)) = find_oldest_slot(is_linked(replay_timeline))
                 && slot_timeline < replay_timeline
             {
                 ffi::ReplicationSlotDrop(name.as_ptr().cast(), true);
@@ -94,6 +91,14 @@ unsafe extern "C" fn drop_old_slots(_argument: usize) {
             ffi::BackgroundWorkerBlockSignals();
         }
     }
+}
+
+/// Returns whether the history of `postgres_timeline` is from a gateway or `restore-wal`. The server's own
+/// promotion, or another that it has streamed, may lack its link. A repetition then needs the failover's slot.
+fn is_linked(postgres_timeline: u32) -> bool {
+    let history = read_history(postgres_timeline);
+    let last_entry = history.lines().rfind(|line| !line.starts_with('#'));
+    last_entry.is_some_and(|line| line.ends_with("linked by walbroker"))
 }
 
 /// Returns the PostgreSQL timeline and the name of the oldest slot that ingestion, or also a failover, has used.

@@ -57,12 +57,16 @@ pub(crate) unsafe fn record_timelines() {
 /// the promotions before `init`, so `restore-wal` takes them from these copies, for `pg_rewind`.
 fn save_histories() -> io::Result<()> {
     for slot in list_slots()? {
-        let history = read_file(&format!("pg_wal/{:08X}.history", slot.postgres_timeline));
+        let history = read_history(slot.postgres_timeline);
         if !history.is_empty() {
             replace_file(&format!("walbroker_{}.history", slot.timeline), &history)?;
         }
     }
     Ok(())
+}
+
+pub(crate) fn read_history(postgres_timeline: u32) -> String {
+    read_file(&format!("pg_wal/{postgres_timeline:08X}.history"))
 }
 
 pub(crate) fn read_file(name: &str) -> String {

@@ -16,7 +16,7 @@ use crate::ffi::{self, ReceiverFunction, report_message};
 use crate::ownership::format_timelines;
 use crate::shared_state::get_shared_state;
 
-pub(crate) const GATEWAY_USER_SUFFIX: &str = "@walbroker";
+const GATEWAY_USER_SUFFIX: &str = "@walbroker";
 
 /// The index of `walrcv_connect` in [`SERVER_FUNCTIONS`].
 const CONNECT_INDEX: usize = 0;

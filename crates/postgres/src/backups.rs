@@ -124,18 +124,35 @@ pub async fn record_backup(
     } else if RecordedTimelines::read_from(directory)?.is_empty() {
         return Err(PostgresError::UnidentifiedBackup(directory.to_owned()));
     }
-    let hold = client.create_hold(spec.id, &name, lsn).await?;
-    require_same_start(spec.id, &hold)?;
-    // The hold stops every later expiry, so none can follow this check.
-    if let Some(successor) = find_expired_successor(client, spec.id).await? {
-        client.release_hold(spec.id, &hold).await?;
-        return Err(PostgresError::ExpiredSuccessor(successor));
-    }
+    // The end comes first, so that no backup is listed without it.
+    let mut holds = Vec::new();
     if let Some((end_timeline, BackupEnd::Lsn(end_lsn))) = end.filter(|_| !is_from_primary) {
         let name = format!("{END_HOLD_PREFIX}{label}");
-        client.create_hold(end_timeline, &name, end_lsn).await?;
+        holds.push((
+            end_timeline,
+            client.create_hold(end_timeline, &name, end_lsn).await?,
+        ));
     }
-    Ok(hold)
+    let error = match client.create_hold(spec.id, &name, lsn).await {
+        Ok(hold) => {
+            require_same_start(spec.id, &hold)?;
+            // The hold stops every later expiry, so none can follow this check.
+            let Some(successor) = find_expired_successor(client, spec.id).await? else {
+                return Ok(hold);
+            };
+            holds.insert(0, (spec.id, hold));
+            PostgresError::ExpiredSuccessor(successor)
+        }
+        // The hold may still be created, or is from an earlier call.
+        Err(error) if error.is_transient() || catalog.require_hold(spec.id, &name).is_ok() => {
+            return Err(error.into());
+        }
+        Err(error) => error.into(),
+    };
+    for (timeline, hold) in holds {
+        client.release_hold(timeline, &hold).await?;
+    }
+    Err(error)
 }
 
 /// Fails unless the lineage of `timeline` has the last `checkpoint` of a backup. Its LSN, transaction ids

@@ -45,6 +45,7 @@ impl History {
     }
 }
 
+/// The module recognizes a linked timeline by the reason of its last entry.
 impl fmt::Display for History {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|&(number, lsn)| {

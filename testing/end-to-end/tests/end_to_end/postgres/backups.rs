@@ -331,3 +331,23 @@ async fn branch_is_refused_before_the_end_of_a_backup_of_a_standby() {
     let names = Vec::from_iter(holds.iter().map(|hold| &hold.name));
     assert_eq!(names, ["backup-monday", "end-of-monday"]);
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn backup_of_a_standby_gets_both_holds_or_none() {
+    let mut host = Host::start().await;
+    let primary = host.create_database("shop").await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    let backup = host.create_backup(&standby, "backup").await;
+    let client = host.cluster.connect_client().await;
+    let timeline = get_timeline(&host).await.parse().unwrap();
+    let lsn = client.find_timeline(timeline).await.unwrap().start_lsn;
+    for index in 0..15 {
+        let name = format!("other-{index}");
+        client.create_hold(timeline, &name, lsn).await.unwrap();
+    }
+    expect_failure(build_recording(&host, "monday", &backup), "16 holds").await;
+    let catalog = client.get_catalog_client().refresh_catalog().await.unwrap();
+    assert_eq!(catalog.list_holds(timeline).len(), 15);
+}

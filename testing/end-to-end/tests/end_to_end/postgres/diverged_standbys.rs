@@ -139,6 +139,22 @@ async fn failover_accepts_a_confirmed_start_record_that_is_unreadable() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
+async fn shutdown_of_an_idle_primary_marks_its_start_record() {
+    let mut host = Host::start_with(|settings| settings.gateway_count = 1).await;
+    let mut primary = host.create_database("shop").await;
+    primary.stop_server(Signal::INT).await.unwrap();
+    host.wait_for_state("shop", "stopped").await;
+    // A connection after the confirmation would mark the file too.
+    primary.spawn_server().unwrap();
+    host.wait_for_state("shop", "streaming").await;
+    primary.stop_server(Signal::INT).await.unwrap();
+    let path = primary.data_directory.join("walbroker_start_record");
+    let record = std::fs::read_to_string(path).unwrap();
+    assert!(record.ends_with(" confirmed\n"), "{record}");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
 async fn failover_accepts_the_start_record_of_a_restarted_primary() {
     let mut host = Host::start().await;
     let mut primary = host.create_database("shop").await;

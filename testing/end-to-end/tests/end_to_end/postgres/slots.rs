@@ -302,3 +302,19 @@ async fn standby_drops_the_slot_of_a_killed_failover_once_it_follows_a_successor
     let condition = "count(*) = 0 FROM pg_replication_slots";
     first.wait_for_condition(condition).await.unwrap();
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn standby_keeps_the_slot_of_a_failover_after_its_own_unlinked_promotion() {
+    let mut fixture = Fixture::start().await;
+    let mut server = fixture.start_standby("standby", PAUSED_PROMOTION).await;
+    fixture.interrupt_failover(&mut server).await;
+    let slots = list_slots(&server).await;
+    assert!(slots.contains("walbroker_failover_"), "{slots}");
+    server.stop_server(Signal::INT).await.unwrap();
+    server.write_file("standby/standby.signal", b"").unwrap();
+    server.start_server().await.unwrap();
+    // The worker examines the slots at its start, and then every second.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(list_slots(&server).await, slots);
+}
