@@ -16,6 +16,9 @@ At 500 deletions a second that happens every 131 s. After a day the object has 6
 
 The last is the fix. A catalog names one archive, so it needs a format level, a copy of several files on each disk, and a deletion rule for superseded objects.
 
+A prototype was simpler: with multipart uploads, a run is one object of today's format, and an archival merges the trailing runs of at most four times its size.
+Forty archivals of 2,000 ids wrote 0.48 million ids instead of 1.66 million, in at most three runs. It was not merged: it lacked batches for clients at level 2, and the tests of a mixed fleet, an upgrade and a recovery.
+
 **Test.** `known_issue_each_archival_rewrites_every_earlier_tombstone`.
 
 ## The recovery of an old backup

@@ -49,7 +49,7 @@ position of each stream that waited for credit, at one cache miss for each appen
 | **No search without credit** | 1,566, 1,285, 1,333 | 177, 156, 155 | 2,232, 1,877, 1,948 |
 
 The untouched phases were also 10% to 40% faster in the second row, so part of the gain is a warmer cache or noise. Without stalls, the variants did not differ beyond that noise.
-Each credit message still visits every waiting stream, also after its credit is spent.
+Each credit message still visits every waiting stream, also after its credit is spent: see [an attempt to fix that](bug-credit-visits-every-stream.md).
 
 ## The reference fleet
 
