@@ -36,7 +36,6 @@ The cases of the chart's rollout and of its removed id now pass at their first l
 - Busy replicas delayed the rebuild of idle ones by 50 s. After a wipe and a reboot, replicas stayed unverified for 20 to 60 s, against 30 to 35 s on 0.6.0.
 - One saturated scenario had uncommitted appends 90 s after its faults.
 - The recovery of about five timelines with pages and gaps took 113 s.
-- A repeated `failover` fails after `--discard-predecessor`. That was reproduced, without a script.
 - `init --name` may accept a diverged standby, because it skips the start record.
 - With the chart's `count: 1`, the disruption budget probably blocks the eviction of an unready pod.
 - A corrupt `manifest` of an earlier release on all three nodes stopped some timelines with `log_lost`.

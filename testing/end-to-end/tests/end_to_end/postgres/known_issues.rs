@@ -6,6 +6,7 @@ use walbroker_local_cluster::ChildProcess;
 
 use super::fixture::*;
 use super::histories::rewind_first_primary;
+use super::host::Host;
 use super::ingestion::hide_segment;
 use super::operations::{crash_and_restart, list_slots, wait_for_rows};
 use super::promotions::recover_rows;
@@ -113,4 +114,27 @@ async fn known_issue_restarted_primary_accepts_a_login_of_an_unconfirmed_role() 
     command.args(["user=unconfirmed dbname=postgres", "--command=SELECT"]);
     let result = read_output(&mut command).await;
     assert_known_issue(result.is_ok(), result);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn known_issue_repeated_failover_fails_after_the_deletion_of_its_predecessor() {
+    let mut host = Host::start().await;
+    let primary = host.start_server("shop").await;
+    let predecessor = host.run_init(&primary, "shop").await;
+    super::host::create_table(&primary).await;
+    let mut standby = host.create_backup(&primary, "standby").await;
+    host.start_standby(&mut standby, "shop").await;
+    let timeline = host.run_failover(&standby, "shop").await;
+    assert_eq!(host.run_failover(&standby, "shop").await, timeline);
+
+    let deletion = ["timeline", "delete", &predecessor, "--discard-predecessor"];
+    wait_until("the predecessor is deleted", async || {
+        (read_output(&mut host.cluster.build_command(&deletion)).await).is_ok()
+    })
+    .await;
+    let result = read_output(&mut host.build_server_command(&standby, &["failover", "shop"])).await;
+    let names_predecessor = |error: &anyhow::Error| error.to_string().contains(&predecessor);
+    assert_known_issue(result.as_ref().is_err_and(names_predecessor), &result);
+    super::host::insert_rows(&standby, 1).await;
 }
