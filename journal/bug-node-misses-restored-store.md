@@ -36,7 +36,7 @@ and a report of its deletion arrived late as a second. That is the remainder abo
 ## The remainder is fixed
 
 A node's check at its start and once a minute lists the batches from the snapshot that the hint names, and confirms each unlisted one with GETs. Before it reports a gap, it
-looks for a later snapshot, because the hint can be old. A directory store reads each of those batches instead, 256 at most while snapshots succeed.
+looks for a later snapshot, because the hint can be old. An unreadable hint counts as absent: at first it failed the check, and a model tester showed that this blocked a reboot. A directory store reads each of those batches instead, 256 at most while snapshots succeed.
 
 At ten versions a second, the next snapshot would have covered the gap within 26 s, before most nodes had looked. So a snapshot's author makes the same check.
 

@@ -562,7 +562,7 @@ fn dispatch_request(
             replica.learn_uploaded(context, lsn)
         }
         (RequestBody::ResetObservedCommit(end_lsn), SessionRole::Client { tenant: None }) => {
-            replica.promise_repair_epoch(context);
+            replica.promise_repair_epoch(context, end_lsn);
             replica.reset_observed_commit(context, end_lsn);
             replica.sample_repair(context);
             replica.send_state(context, session, ReplyBody::State)

@@ -194,24 +194,32 @@ impl Subscriber {
         let Some(state) = self.timelines.get_mut(&timeline) else {
             return;
         };
+        let term = match body {
+            ReplyBody::Data(message) => Some(message.term),
+            ReplyBody::Refused(refused) => match refused.refusal {
+                Refusal::Behind { term, .. } => Some(term),
+                _ => None,
+            },
+            _ => None,
+        };
+        if let Some(repair_epoch) = term.and_then(|term| term.find_repair_epoch())
+            && Some(repair_epoch) > state.repair_epoch
+        {
+            // The streams may be beyond the end of the repaired log.
+            if state.repair_epoch.replace(repair_epoch).is_some() {
+                self.consumer.remove_timeline(timeline);
+                self.consumer.add_subscription(&state.spec);
+            }
+            let start_lsn = state.spec.start_lsn;
+            let update = FeedUpdate::EpochStarted {
+                repair_epoch,
+                start_lsn,
+            };
+            self.updates.push((timeline, update));
+        }
         match body {
             ReplyBody::Data(message) => {
                 state.refusals.remove(&node);
-                if let Some(repair_epoch) = message.term.find_repair_epoch()
-                    && Some(repair_epoch) > state.repair_epoch
-                {
-                    // The streams may be beyond the end of the repaired log.
-                    if state.repair_epoch.replace(repair_epoch).is_some() {
-                        self.consumer.remove_timeline(timeline);
-                        self.consumer.add_subscription(&state.spec);
-                    }
-                    let start_lsn = state.spec.start_lsn;
-                    let update = FeedUpdate::EpochStarted {
-                        repair_epoch,
-                        start_lsn,
-                    };
-                    self.updates.push((timeline, update));
-                }
                 if message.term.is_sealed() && !std::mem::replace(&mut state.has_seal, true) {
                     self.updates.push((timeline, FeedUpdate::SealStarted));
                 }

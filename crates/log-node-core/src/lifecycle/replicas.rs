@@ -279,9 +279,11 @@ impl Replica {
     }
 
     /// Makes the next election start a repair epoch above that of this log, if the log is lost.
-    pub(crate) fn promise_repair_epoch(&mut self, context: &mut Context) {
+    pub(crate) fn promise_repair_epoch(&mut self, context: &mut Context, end_lsn: Lsn) {
+        // A restart clears the alarm until the peers have answered.
+        let has_lost_commit = self.observed_commit.lsn > end_lsn.max(self.acceptor.commit_lsn);
         let elected_term = (self.acceptor.history.get_term()).max(self.acceptor.opened_term);
-        if self.alarm == Some(Alarm::LogLost)
+        if (has_lost_commit || self.alarm == Some(Alarm::LogLost))
             && let Some(repair_epoch) = elected_term.find_repair_epoch()
         {
             let term = walbroker_core::Term::from_repair_epoch(repair_epoch + 1);

@@ -109,9 +109,11 @@ impl Replica {
         self.streams.close_session(context, self.spec.id, session);
     }
 
-    /// Tells the subscribers of a new sealed term, after which no byte may follow.
+    /// Tells the subscribers of a new sealed term, after which no byte may follow, and of a
+    /// repaired log, whose bytes may never reach their position.
     pub(crate) fn announce_seal(&self, context: &mut Context) {
-        if self.acceptor.history.get_term().is_sealed() {
+        let term = self.acceptor.history.get_term();
+        if term.is_sealed() || term.find_repair_epoch() > Some(0) {
             self.streams
                 .announce_term(context, self.get_stream_header());
         }

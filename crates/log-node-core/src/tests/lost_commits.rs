@@ -43,3 +43,18 @@ fn replica_keeps_committed_bytes_that_a_later_term_lacks() {
     let promise = cluster.fetch_state(NODES[0], TIMELINE).promise;
     assert_eq!(promise.term, Term::from_repair_epoch(1));
 }
+
+#[test]
+fn repair_starts_an_epoch_without_the_alarm_only_if_it_gives_up_a_commit() {
+    for (witnessed_lsn, expected_epoch) in [(Lsn(0), 0), (Lsn(24), 1)] {
+        let mut cluster = Cluster::start();
+        let sessions = cluster.open_writer();
+        let node = &mut cluster.nodes[0];
+        node.update_replica(TIMELINE, |replica, _| {
+            replica.observed_commit.lsn = witnessed_lsn
+        });
+        cluster.send_request(sessions[0], RequestBody::ResetObservedCommit(Lsn(0)));
+        let promise = cluster.fetch_state(NODES[0], TIMELINE).promise;
+        assert_eq!(promise.term.find_repair_epoch(), Some(expected_epoch));
+    }
+}

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use walbroker_catalog::{CatalogPosition, CatalogScope};
 use walbroker_core::CatalogVersion;
 
-use super::chain::{MAX_LISTED_COUNT, MAX_PARALLEL_READS};
+use super::chain::{MAX_LISTED_COUNT, MAX_PARALLEL_READS, ignore_transient_error};
 use crate::keys::{SNAPSHOTS_PREFIX, format_batch_key};
 use crate::{RemoteStore, StoreError};
 
@@ -20,8 +20,11 @@ impl RemoteStore {
     ) -> Result<(), StoreError> {
         // Several snapshots are due within one page of a listing.
         let min_version = position.version.0.saturating_sub(MAX_LISTED_COUNT as u64);
-        let hint = self.read_snapshot_hint().await?.unwrap_or_default();
-        let base_version = hint.max(CatalogVersion(min_version));
+        let hint = ignore_transient_error(self.read_snapshot_hint().await)?;
+        let base_version = hint
+            .flatten()
+            .unwrap_or_default()
+            .max(CatalogVersion(min_version));
         match self.check_batches_after(base_version, position).await {
             // An author that was paused may have overwritten the hint, or failed to write it.
             Err(error @ StoreError::WrongStore { version, .. }) => {

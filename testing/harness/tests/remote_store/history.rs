@@ -437,6 +437,11 @@ async fn gap_below_a_snapshot_is_accepted_with_or_without_its_hint() {
         assert!(fixture.service.remove_object(key));
         store.check_chain_continuity(position).await.unwrap();
     }
+    fixture.service.add_fault(FaultRule {
+        key_prefix: "catalog/latest-snapshot".to_owned(),
+        ..FaultRule::new(StoreFault::Refusal)
+    });
+    store.check_chain_continuity(position).await.unwrap();
     assert!(fixture.service.remove_object(&later_key));
     let result = store.check_chain_continuity(position).await;
     assert!(result.is_err_and(|error| error.is_wrong_store()));
