@@ -9,6 +9,8 @@
 **Fix.** There is no such limit while over half of the permitted requests are in use and take under 1.75 s. The limit on each timeline's backlog still slows the small segments' writers.
 The other tenant's slowest commit fell from 21 s to 156 ms.
 
+**Incomplete.** That was one run. On three shared cores, a second model tester measured 13.2 s and 5.7 s, and 95 ms in the control. The cause is not traced.
+
 **Cost.** None was measured. A store whose small requests take longer than that still counts as a full link.
 
 **Test.** `backlog_of_small_segments_limits_all_appends_only_on_a_slow_link`.

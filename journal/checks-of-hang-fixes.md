@@ -13,7 +13,11 @@ Each worked for 45 to 60 minutes on a machine with a load average of 110 to 450.
 ## Model testers of the fixes
 
 Two read the fixes up to `aa9291ad` for 20 minutes, and tried them on a debug build. They found eight bugs: three regressions in the PostgreSQL connector, two in log nodes, and three incomplete fixes.
-No tester has tried the later commits, which include the fixes of those eight, the streamed archive of tombstones, and the two changes of backpressure.
+Seven are fixed, and manifest parts of 0.6.0 remain a known issue.
+
+A third tried the later commits on a release build, and reran 14 testers' scripts, of which only that known issue's failed. It found that a reused label keeps an interrupted backup's `end-of-` hold, because `create_hold`
+returns a lower hold unchanged, and that [small segments](bug-small-segments-slow-other-tenants.md) still slow others. Both are open and have no test. The archive of 462,000 deleted ids was whole on MinIO, and 0.6.0 read it.
+No tester has run the fixes for a stuck shard, for an awaited catch-up and for the first commit's timeout.
 
 They judged these changed tests less strict:
 
@@ -26,9 +30,22 @@ They judged these changed tests less strict:
 | `segments_in_an_archive_storage_class_expire_by_age` | Its fault is S3's 403, no longer a 503. No test of processes shows `expiry_stalled` |
 | The clients' slow link | It has 6 to 12 ms for each KiB instead of 60, and counts no reconnections |
 | Usage beside a dead node | It pauses the peer. The crash remains a known issue |
+| `corrupt_block_is_repaired_from_a_peer_without_a_new_generation` | It damages the block again, so a repair that is only sometimes counted would pass |
 | The outage of the name service | It tolerates a transient isolation |
 
 The cases of the chart's rollout and of its removed id now pass at their first look at the chart, so they show nothing.
+
+## Cases
+
+All ran once on a release build of `bde08b54`, about 25 at a time.
+
+| Cases | Pass | Others |
+|---|---|---|
+| Lost data | 31 of 32 | A set-up that `timeline delete` refuses |
+| Wrong answers and security | 26 of 26 | |
+| Limits | 15 of 15 | |
+| Hangs and other promises | 34 of 36 | The rejoin lacks its documented flag, and Patroni's waits for a stream that the configuration forbids |
+| Bugs of earlier releases | 198 of 205 | Four known issues, two outdated set-ups, and `idle-standby-traffic`, whose standby wrote one whole segment in its 10 s. That is untraced, and three repetitions passed |
 
 ## Leads
 
